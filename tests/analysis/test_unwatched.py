@@ -1,8 +1,10 @@
 """Nothing ships where a crash would have gone unseen, and a verdict says what hangs it could miss."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from switchback.analysis.decision import analyze
 from switchback.analysis.shapes import stays
 from switchback.analysis.table import Schedule
 from switchback.ledger.seal import Deaths, Member, Requests
@@ -10,7 +12,8 @@ from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History
 from tests.analysis.test_counts import SHIPPED, SHORT, counted, outcome
 from tests.analysis.test_results import answer
-from tests.analysis.worlds import experiment, recorded, seals
+from tests.analysis.test_silences import doubts
+from tests.analysis.worlds import World, experiment, keeping, recorded, seals
 
 pytestmark = pytest.mark.filterwarnings("error")
 ONE_UNWATCHED, BLIND = Deaths(0, (), 1), ("withheld", {"unwatched"})
@@ -82,6 +85,15 @@ def test_a_verdict_says_so_if_uncounted_hangs_could_explain_its_gain(noise, gain
     for each, expected in ((sealed, says), ([*map(counted, sealed)], False)):
         found = answer(each, History.begin(plan))
         assert found.verdict == "better" and ("hung unseen" in " ".join(found.reasons)) == expected
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(("hangs", "expected"), [(0, SHIPPED), (0.03, ("withheld", {"traffic"}))])
+def test_the_daily_cycle_hides_no_hangs_that_nobody_counts(hangs, expected, seed):
+    table = World(effect=-3).table(experiment(4, 168, seed, coin="staged", settles_within_us=None))
+    load = 1 + 0.5 * np.sin(np.arange(336) * np.pi / 12 + seed)
+    found = analyze(keeping(table, load * (1 - hangs * table.schedule.arms)))
+    assert (found.verdict, doubts(found)) == expected
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are within the traffic's noise")

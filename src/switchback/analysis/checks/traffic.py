@@ -23,10 +23,23 @@ def traffic_change(measure: Measure) -> Estimate:
     """As a share."""
     contrast = measure.contrast
     requests = _requests(measure) * contrast.seen
-    usual = ratio(requests.sum(axis=1), contrast.seen.sum(axis=1) * 1.0)[:, None]
     # What a cell's change is a share of must not depend on the cell's toss.
-    typical = contrast.levels(requests) if measure.table.schedule.paired else usual
-    return contrast.estimate(ratio(contrast.differences(requests), typical))
+    if not measure.table.schedule.paired:
+        usual = ratio(requests.sum(axis=1), contrast.seen.sum(axis=1) * 1.0)[:, None]
+        return contrast.estimate(ratio(contrast.differences(requests), usual))
+    changes = ratio(contrast.differences(requests), contrast.levels(requests))
+    without_cycle = changes - contrast.signs * _fall_around_pairs(requests)
+    return min(map(contrast.estimate, (changes, without_cycle)), key=lambda each: each.se)
+
+
+def _fall_around_pairs(requests: Floats) -> Floats:
+    """By pair: the share by which traffic falls in a block, going by the blocks on either side of the pair.
+
+    The daily cycle is most of the noise. This does not depend on the pair's toss, so it adds no bias.
+    """
+    padded = np.pad(requests, ((0, 0), (1, 1)))
+    before, after = padded[:, :-2:2], padded[:, 3::2]
+    return ratio((before - after) / 3 * (before * after > 0), (before + after) / 2)
 
 
 def check_traffic(measure: Measure, ahead: Arm) -> Check:
