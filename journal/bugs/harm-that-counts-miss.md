@@ -6,6 +6,8 @@
 
 **Cause.** Deaths are compared by whole blocks, and a lull by its length. A node counts only once it has recorded, and only as of its last batch.
 
-**Fix.** Deaths in a block's first minute are now [compared by themselves](../blind-spots.md#deaths-at-a-flip), which finds them in 100 pairs amid 12 others a block. A short run with more churn, a later death and all the rest stay open.
+**Fix.** Deaths that keep time with the flips are [compared by themselves](../blind-spots.md#deaths-at-a-flip). One that keeps no time is still drowned amid dozens, and must be.
+Control's lulls excuse none that begins with more deaths, or more unrecorded requests, than control ever had.
 
-**Test.** `test_a_death_at_every_flip_does_not_ship_amid_churn` passes. The other tests in `tests/analysis/test_unseen_harm.py` are expected to fail, as are both in `tests/node/test_uncounted_hangs.py`.
+**Test.** `tests/analysis/test_unseen_harm.py`, and `tests/node/test_uncounted_hangs.py` for the node's counts. The expected failure for lulls had no hung request in it: its seals were those
+of `test_a_lull_in_a_hold_is_idle_if_control_has_the_like`, which must ship. It now has eight, and fails without the fix.

@@ -5,15 +5,16 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.ledger.seal import Death, Deaths
-from tests.analysis.test_counts import LULL, SHIPPED, dying, held, lulls_in_control, outcome
+from tests.analysis.test_counts import LULL, SHIPPED, STAY, dying, held, lulls_in_control, outcome
 from tests.analysis.worlds import experiment, seals
 
 
-def amid_churn(after_s, seed, pairs, others):
+def amid_churn(after_s, seed, pairs, others, hourly_s=()):
     plan, random = experiment(1, pairs, hold_us=0), np.random.default_rng(seed)
     sealed = seals(plan)
     flips = np.diff([seal.plan.arm for seal in sealed], prepend=0) > 0
     times_us = random.integers(plan.end_us, size=others * len(sealed)).tolist()
+    times_us += [seal.plan.start_us + each * 10**6 for seal in sealed for each in hourly_s]
     if after_s is not None:
         times_us += [plan.start_of(block) + after_s * 10**6 for block in np.flatnonzero(flips).tolist()]
 
@@ -31,13 +32,23 @@ def test_a_death_at_every_flip_does_not_ship_amid_churn(after_s, ships, seed):
     assert amid_churn(after_s, seed, 100, 12) == (SHIPPED if ships else ("withheld", {"deaths"}))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has too few flips for a strict sign test")
 def test_a_death_at_every_flip_of_a_short_run_does_not_ship_amid_dozens():
     assert all(amid_churn(2, seed, 30, 30)[0] != "better" for seed in range(5))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a block's first minute is compared apart")
-def test_a_death_well_after_every_flip_does_not_ship_amid_churn():
+@pytest.mark.parametrize("after_s", [200, 900, 3000])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_death_at_any_one_time_after_every_flip_does_not_ship_amid_churn(after_s, seed):
+    assert amid_churn(after_s, seed, 100, 12) == ("withheld", {"deaths"})
+
+
+@pytest.mark.parametrize(("after_s", "expected"), [(30, ("withheld", {"deaths"})), (None, SHIPPED)])
+def test_a_job_that_kills_by_the_clock_neither_hides_deaths_at_flips_nor_passes_for_them(after_s, expected):
+    assert amid_churn(after_s, 0, 100, 12, hourly_s=[1]) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is half a standard error of the counts")
+def test_one_more_death_at_the_same_time_as_dozens_of_others_does_not_ship():
     plan, random = experiment(1, 30, hold_us=0), np.random.default_rng(0)
     sealed = seals(plan)
     flips = np.diff([seal.plan.arm for seal in sealed], prepend=0) > 0
@@ -45,6 +56,10 @@ def test_a_death_well_after_every_flip_does_not_ship_amid_churn():
     assert outcome(map(dying, sealed, deaths.tolist()), plan)[0] != "better"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stray errors make control's lulls look alike")
-def test_a_hang_in_a_hold_does_not_ship_though_control_has_lulls_as_long():
-    assert held(LULL * lulls_in_control(10, 6, 4), unrecorded=1)[0] != "better"
+@pytest.mark.parametrize(
+    "sign",
+    [{"unrecorded": 1 + 8 * (STAY == 40)}, {"counts": False, "deaths": STAY == 41}],
+    ids=["hung", "died"],
+)
+def test_a_hang_in_a_hold_does_not_ship_though_control_has_lulls_as_long(sign):
+    assert held(LULL * lulls_in_control(10, 6, 4), **sign) == ("withheld", {"silent_holds"})

@@ -353,7 +353,7 @@ def test_the_format_is_raised_when_a_summary_comes_to_hold_something_else():
         builder.add(seal, seal.digest())
         lines.append(Line.of(seal))
     stored = blake3(msgspec.msgpack.encode((builder.build(), lines))).hexdigest(8)
-    assert (SUMMARIES, stored) == ("summaries/5.10", "d8f9096d4c2aefad")
+    assert (SUMMARIES, stored) == ("summaries/5.11", "4d61200f113375f8")
 
 
 async def test_a_shard_with_no_seals_is_passed_too(meta, store, a):

@@ -13,7 +13,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from switchback.analysis.table import Flags, Floats, ratio
+from switchback.analysis.moments import moments_of
+from switchback.analysis.table import Flags, Floats, Integers, ratio
 from switchback.ledger.seal import Missing, Seal
 from switchback.schedule.plan import KEPT
 from switchback.timing import BATCH_INTERVAL_US, report_window_us
@@ -24,8 +25,6 @@ SENDING_US = 500_000
 """A batch takes time to cut and send, so a node can outlive its last report by this more than an interval."""
 CLEAR_DIP = 6
 """In median deviations of a block from its neighbours: four standard deviations of normal noise."""
-AT_FLIP_US, AT_FLIP_SHARE = 60_000_000, 0.1
-"""A death is at the start of its block if it is within both this time and this share of the block."""
 _ALIVE = "dropped", "uncertain"
 """A span with such a reason is loss, but neither a silence nor a death."""
 
@@ -46,7 +45,7 @@ class Absences(NamedTuple):
     """Of those, the ones that may have lived into the next block."""
     fell_silent_at_end: Floats
     """Of those, the ones that probably did."""
-    fell_silent_at_start: Floats
+    fell_silent_moments: Floats
 
     def lost_share(self, requests: Floats, late_share: Floats) -> Floats:
         """Of each block's kept window, in which `requests` were reported."""
@@ -60,9 +59,9 @@ class Absences(NamedTuple):
         moved = (self.fell_silent_at_end, self.fell_silent_near_end)
         return earliest, *(earliest - each + _before(each, 0) for each in moved)
 
-    def deaths_at_flips(self) -> Floats:
-        """Those that may have come at the start of each block, where churn seldom has any."""
-        return self.fell_silent_at_start + _before(self.fell_silent_near_end, 0)
+    def death_moments(self) -> Integers:
+        """A node that may have lived into a block may have died in its first moment."""
+        return self.fell_silent_moments.astype(np.int64) | (_before(self.fell_silent_near_end, 0) > 0)
 
     def switched_off(self) -> Flags:
         """An empty roster is idle, unless its last streams went without closing."""
@@ -83,10 +82,9 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
     probably_us = min(outlived_us // 2, report_window_us(plan.end_us - plan.start_us))
     left_us = [plan.end_us - span.from_us for span in _unreported(seal, fell_silent)]
     near_end, at_end = (sum(left <= us for left in left_us) for us in (outlived_us, probably_us))
-    soon_us = plan.start_us + min(AT_FLIP_US, AT_FLIP_SHARE * (plan.end_us - plan.start_us))
-    soon = sum(plan.end_us - left <= soon_us for left in left_us)
+    last_alive_us = [plan.end_us - left for left in left_us]
     for death in seal.deaths.listed if seal.deaths else ():
-        soon += death.alive_us <= soon_us
+        last_alive_us.append(death.alive_us)
         unseen_us = min(death.dead_us - death.alive_us, outlived_us)
         near_end += plan.end_us - death.alive_us <= unseen_us
         at_end += plan.end_us - death.alive_us <= min(unseen_us // 2, probably_us)
@@ -126,7 +124,7 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
         len(left_us) + (seal.deaths.count if seal.deaths else 0),
         near_end,
         at_end,
-        soon,
+        moments_of((us - plan.start_us) / (plan.end_us - plan.start_us) for us in last_alive_us),
     )
 
 

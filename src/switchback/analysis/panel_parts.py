@@ -22,7 +22,7 @@ from switchback.ledger.seal import CACHE_UNCONFIRMED, ExcludedSummary, MetricSum
 from switchback.schedule.plan import KEPT
 from switchback.wire.stamp import Arm, Status
 
-FORMAT = 10
+FORMAT = 11
 """Servers store parts, so a release that derives anything else from a seal must raise this."""
 
 SLICES_USED = KEPT.stop

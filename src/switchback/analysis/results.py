@@ -293,7 +293,7 @@ def read_run(
         off_arm=(tallies.off_arm + late_share * requests * (schedule.arms == Arm.TREATMENT)) * kept,
         missing=absences.lost_share(requests, late_share) * kept,
         deaths=tuple(each * kept for each in absences.deaths()),
-        deaths_at_flips=absences.deaths_at_flips() * kept,
+        death_moments=absences.death_moments() * kept,
         unwatched=(tallies.unwatched > 0) & (tallies.whole > tallies.counted) & kept,
         begun=Begun(
             (tallies.counted + tallies.unrecorded) * kept,

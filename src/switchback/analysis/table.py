@@ -256,7 +256,8 @@ class Table:
     """The share of the block's requests that were served and not reported in time."""
     deaths: tuple[Floats, ...] = ()
     """How many nodes crashed or fell silent in the whole block, for each way of dating that."""
-    deaths_at_flips: Floats | None = None
+    death_moments: Integers | None = None
+    """See `moments`."""
     unwatched: Flags | None = None
     """Some of the block's apps would not have reported a death."""
     begun: Begun | None = None
@@ -342,7 +343,7 @@ class Table:
             off_arm=cut(self.off_arm),
             missing=cut(self.missing),
             deaths=tuple(each[blocks] for each in self.deaths),
-            deaths_at_flips=cut(self.deaths_at_flips),
+            death_moments=cut(self.death_moments),
             unwatched=cut(self.unwatched),
             begun=self.begun and Begun(*(each[blocks] for each in self.begun)),
             late=cut(self.late),

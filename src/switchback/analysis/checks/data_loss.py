@@ -31,6 +31,7 @@ from switchback.analysis.checks.unrecorded import INVALID_STEP, check_invalid, c
 from switchback.analysis.headline import amount
 from switchback.analysis.intervals import Estimate, from_totals
 from switchback.analysis.measure import TOLERANCE, Measure
+from switchback.analysis.moments import bunched
 from switchback.analysis.report import Check, Interval, Verdict
 from switchback.analysis.table import NO_ARM, Flags, Floats, ratio
 from switchback.wire.stamp import Arm
@@ -246,9 +247,9 @@ class DataLoss:
             return None
         loses = self._ahead == Arm.CONTROL
         for arm in (Arm.CONTROL, Arm.TREATMENT) if loses else (Arm.TREATMENT,):
-            at_flips = self._deaths_at_flips(arm)
+            timed = self._timed_deaths(arm)
             for deaths in datings[::-1]:
-                if finding := self._one_sided_deaths(deaths, arm) or at_flips:
+                if finding := self._one_sided_deaths(deaths, arm) or timed:
                     step = (
                         "`switchback blocks` names them. Find out how that arm kills them or cuts them off. "
                         "Fix that, then run a new experiment."
@@ -260,13 +261,16 @@ class DataLoss:
         counts = self._by_arm(datings[1])
         return Check("deaths", "passed", self._death_counts(datings[1]), bears=counts[0] > 0 == counts[1])
 
-    def _deaths_at_flips(self, arm: Arm) -> str:
-        """Churn drowns these in a whole block's count."""
-        schedule, deaths = self._schedule, self._measure.table.deaths_at_flips
-        if deaths is None or not deaths.any():
-            return ""
-        if Lean.of(schedule, deaths, arm).chance <= CLUSTERS_ERROR or Lean.in_clusters(schedule, deaths, arm):
-            return f"Nodes die just as blocks on {arm.label} begin. {self._death_counts(deaths)}"
+    def _timed_deaths(self, arm: Arm) -> str:
+        schedule, table = self._schedule, self._measure.table
+        for blocks in () if table.death_moments is None else bunched(table.death_moments, table.deaths[0]):
+            in_fleet = Lean.of(schedule, blocks, arm).chance <= CLUSTERS_ERROR
+            if in_fleet or Lean.in_clusters(schedule, blocks, arm):
+                treatment, control = self._by_arm(blocks)
+                return (
+                    f"Nodes die at the same time into blocks on {arm.label}: in {treatment:,} treatment "
+                    f"and {control:,} control blocks."
+                )
         return ""
 
     def _one_sided_deaths(self, deaths: Floats, arm: Arm) -> str:

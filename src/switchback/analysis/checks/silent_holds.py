@@ -73,7 +73,10 @@ def _in_clusters(measure: Measure, outages: Outages, stay: Integers, unexplained
         lost = outages.blocks[row] & (counts[row] > 0 if table.confirmed is None else _named(measure, row))
         lulls, busy = _lulls(table, counts[row], stay[row], lost)
         idle = _idle(measure, row, lulls, unexplained[row]) & ~lost
-        idle |= _like_control(lulls & ~idle & ~lost, busy, table.schedule.arms[row] == Arm.CONTROL)
+        control = table.schedule.arms[row] == Arm.CONTROL
+        idle |= _like_control(lulls & ~idle & ~lost, busy, control) & ~_after(
+            lulls, _beyond_control(table, row)
+        )
         silent, alive = (lost | lulls) & known & ~idle, known & ~lost & ~lulls
         if time := unsurvived(stay[row], silent, alive) or never_served(stay[row], idle | silent, alive):
             found[row] = time
@@ -101,9 +104,22 @@ def _lulls(table: Table, counts: Floats, stay: Integers, lost: Flags) -> tuple[F
 def _idle(measure: Measure, row: int, lulls: Flags, unexplained: Flags) -> Flags:
     """The lulls in which fewer requests came, with nothing `unexplained` then or in the block before."""
     counts, requests = measure.counts[row], measure.confirmed[row]
-    trouble = unexplained | np.append(False, unexplained[:-1])
-    trouble |= counts * requests.sum() < LULL * counts.sum() * requests  # Only the metric is gone.
-    return lulls & ~_whole(lulls, trouble)
+    only_the_metric = counts * requests.sum() < LULL * counts.sum() * requests
+    return lulls & ~_after(lulls, unexplained) & ~_whole(lulls, only_the_metric)
+
+
+def _beyond_control(table: Table, row: int) -> Flags:
+    """By block: more deaths, or more unrecorded requests, than any of the cluster's blocks on control had."""
+    control = table.schedule.arms[row] == Arm.CONTROL
+    found = np.zeros(len(control), bool)
+    for counts in (*table.deaths[:1], *([table.begun.unrecorded] if table.begun else ())):
+        found |= counts[row] > (counts[row] * control).max()
+    return found
+
+
+def _after(lulls: Flags, trouble: Flags) -> Flags:
+    """Those with trouble in them, or in the block before."""
+    return _whole(lulls, trouble | np.append(False, trouble[:-1]))
 
 
 def _like_control(lulls: Flags, busy: Flags, control: Flags) -> Flags:
