@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from switchback.analysis.decision import analyze
+from switchback.analysis.halting.losses import calls_for_halt
 from switchback.analysis.report import Results
 from switchback.analysis.table import Table
 from tests.analysis.test_estimate import with_values
@@ -105,15 +106,13 @@ def test_unconfirmed_nodes_contaminate_even_if_both_arms_have_them(share: float)
     assert withheld_for(replace(SOUND, excluded=share * KEPT_COUNTS)) == {"contamination"}
 
 
-@pytest.mark.parametrize(
-    "share", [0, pytest.param(0.05, marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
-)
-def test_a_large_loss_is_worse_though_contamination_has_shrunk_it(share: float) -> None:
-    """Only a verdict against it halts a loss that is too small for the harm watch."""
+@pytest.mark.parametrize("share", [0, 0.05])
+def test_a_large_loss_halts_though_contamination_has_shrunk_it(share: float) -> None:
     series = SOUND.series["latency_ms"]
     slower = replace(series, sums=series.sums * (1 + 0.5 * TREATED[..., None]))
     table = replace(SOUND, series={"latency_ms": slower}, excluded=share * KEPT_COUNTS)
-    assert analyze(table).verdict == "worse"
+    found = analyze(table)
+    assert calls_for_halt(found) and found.verdict == ("withheld" if share else "worse")
 
 
 def test_traffic_that_moves_with_the_arm() -> None:

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.ledger.seal import ExcludedSummary, Outlasting, OutlastingSummary
+from switchback.ledger.seal import ExcludedSummary, Outlasting, OutlastingSummary, without_later_fields
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History
@@ -249,8 +249,11 @@ def outlasting(arm, count, sums):
     return (Outlasting(Arm(arm), count, metrics),)
 
 
-def after_cold_starts(metrics, ms, hung, cold, cold_is_mixed=False, under_way=(5, 5), told=False):
-    """`hung` requests a block wait for treatment's end. `cold` takes an arm, and gives those of its start."""
+def after_cold_starts(metrics, ms, hung, cold, cold_is_mixed=False, under_way=(5, 5), told=False, old=0):
+    """`hung` requests a block wait for treatment's end. `cold` takes an arm, and gives those of its start.
+
+    The first `old` blocks are as 0.5.0 sealed them.
+    """
     plan = experiment(1, 24, metrics={"latency_ms": Metric("lower")} | metrics)
 
     def draw(random, seal):
@@ -278,6 +281,7 @@ def after_cold_starts(metrics, ms, hung, cold, cold_is_mixed=False, under_way=(5
                 name: ExcludedSummary(counts, ints(each * first)) for name, each in sums.items()
             },
         )
+    sealed[:old] = map(without_later_fields, sealed[:old])
     return answer(sealed, History.begin(plan))
 
 
@@ -311,12 +315,10 @@ def test_an_arm_with_somewhat_more_requests_under_way_is_not_charged_a_cold_star
     assert after_cold_starts(metrics, 19, 0, lambda *_: 600, under_way=(400, 500)).verdict == "better"
 
 
-OLD_SEALS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="They do not say where it began.")
-
-
-@pytest.mark.parametrize("told", [True, pytest.param(False, marks=OLD_SEALS)], ids=["format-5", "format-4"])
-def test_a_cold_start_that_is_mixed_itself_hides_no_hung_requests(told):
-    assert after_cold_starts({}, 3000, 30, lambda arm, block: 100 * arm, True, told=told).verdict != "better"
+@pytest.mark.parametrize("old", range(0, 49, 4))
+def test_a_cold_start_that_is_mixed_itself_hides_no_hung_requests(old):
+    found = after_cold_starts({}, 3000, 30, lambda arm, block: 100 * arm, True, told=True, old=old)
+    assert found.verdict == "withheld"
 
 
 @pytest.mark.parametrize("later", [1, 2, 3])

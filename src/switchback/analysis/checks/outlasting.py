@@ -11,6 +11,8 @@ nothing in the other arm's totals excuses it.
 """
 
 import math
+from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 
@@ -42,7 +44,8 @@ def check_outlasting(
     counts, sums = _strays(measure)
     hidden = abs(float((sums - counts * _usual(measure)).sum())) / _an_arm(measure)
     if hidden <= (room := max(room, CLEAR * measure.effect.se)):
-        return _until_the_flip(measure, room, favoured)
+        found = (_until_the_flip(each, room, favoured) for each in _whole_and_since_upgrade(measure))
+        return next(filter(None, found), None)
     return _found(measure, f"they would move {measure.name} by {amount(hidden, measure.series.metric.unit)}")
 
 
@@ -56,15 +59,31 @@ def check_outlasting_tail(measure: Measure, row: MetricResult, q: float) -> Chec
     hidden = np.minimum(_at_most_beyond(counts, excess, reach), _mixed(measure))
     if (share := float(np.where(beyond, counts, hidden).sum()) / _an_arm(measure)) > enough:
         return _found(measure, f"they would put {share:.2%} more of its requests beyond {row.name}")
+    share = max(_tail_until_the_flip(each, reach, enough) for each in _whole_and_since_upgrade(measure))
+    if share <= enough:
+        return None
+    return _held_back(measure, Arm.TREATMENT, f"could put {share:.2%} more of its requests beyond {row.name}")
+
+
+def _whole_and_since_upgrade(measure: Measure) -> Iterator[Measure]:
+    """The older seals' totals would drown what the newer ones tell, so those are also judged alone."""
+    yield measure
+    if measure.series.carried and (older := np.flatnonzero(measure.series.carried.counts.any(axis=0))).size:
+        newer = measure.series.only_in(np.arange(2 * measure.table.pairs) // 2 > older[-1] // 2)
+        table = replace(measure.table, series={measure.name: newer})
+        if (since := Measure(table, measure.name, measure.guardrails)).enough:
+            yield since
+
+
+def _tail_until_the_flip(measure: Measure, reach: float, enough: float) -> float:
+    """The share of treatment's requests that they could add beyond a quantile."""
     slow = _at_most_beyond(*_around_the_end(measure), reach)
     share, schedule = _gap(measure, slow), measure.table.schedule
     repeats = np.count_nonzero((slow * (schedule.arms == Arm.TREATMENT)).any(axis=0)) > 1
     clear = repeats and _beyond_chance(measure, slow, Arm.TREATMENT)
     if share <= enough or not (clear or Lean.of(schedule, slow, Arm.TREATMENT).one_sided):
-        share = min(_surplus(measure, Arm.TREATMENT), _per_request(measure, slow, Arm.TREATMENT))
-    if share <= enough:
-        return None
-    return _held_back(measure, Arm.TREATMENT, f"could put {share:.2%} more of its requests beyond {row.name}")
+        return min(_surplus(measure, Arm.TREATMENT), _per_request(measure, slow, Arm.TREATMENT))
+    return share
 
 
 def _at_most_beyond(counts: Floats, excess: Floats, reach: float) -> Floats:
