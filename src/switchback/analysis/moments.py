@@ -51,4 +51,4 @@ def _bunches(excess: Floats, expected: Floats) -> Iterator[int]:
 def _in_runs(values: Floats) -> Floats:
     """Their sums, by a run's start and stop."""
     totals = np.append(0, values.cumsum())
-    return np.triu(totals - totals[:, None])
+    return np.asarray(np.triu(totals - totals[:, None]))
