@@ -52,6 +52,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cache that is cut off for long stops excluding its cluster](cut-off-cache-stops-excluding.md)
 - [An old Sentinel primary serves the clients that are cut off with it](cut-off-primary-serves-on.md)
 - [A page that was cut at a line's end dropped gauges in silence](cut-page-drops-gauges.md)
+- [The daily cycle hid hangs that nobody counts](daily-cycle-hid-hangs.md)
 - [One bad byte in a lost block stopped the whole export](damaged-lost-block-stops-export.md)
 - [An etcd member with a damaged key served stale entries, and confirmed refused commits](damaged-member-confirms-refused-commits.md)
 - [`status` said that a node which died on treatment was kept on control](dead-node-is-said-to-be-on-control.md)
@@ -125,6 +126,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`halt` passed over a setting that no agent had handed to a successor](halt-trusted-a-successor.md)
 - [`halt` exited with 0 while a node that never heard of it handed out treatment](halt-trusts-a-late-batch.md)
 - [`halt` exited with 0 while an `on_flip` setting stayed on treatment](halt-trusts-on-flip-nodes.md)
+- [A halt's block had two labels](halted-block-had-two-labels.md)
 - [At the limit of 64, a halted experiment pushed a running one out of the grant](halted-run-takes-a-running-ones-grant.md)
 - [Grave harm in a washout passed for a cache that was warming up](harm-in-a-washout-seemed-to-fade.md)
 - [The harm watch learned harm as the usual level](harm-learned-as-usual.md)
@@ -212,6 +214,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Open: an old folder outranks a successor that followed within a second](old-folder-outranks-a-word-within-a-second.md)
 - [An old `--read` value was taken for a finished change](old-reading-taken-for-a-finished-change.md)
 - [An older copy of the metadata was served as current](older-metadata-served.md)
+- [Older seals drowned requests that hung until a flip](older-seals-drowned-hung-requests.md)
 - [A callback that needed one of the loop's tasks left treatment on at exit](on-flip-needs-a-cancelled-task.md)
 - [A driver's restart left apps' requests included as treatment](on-flip-restart-mislabels-apps.md)
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](one-bad-bit-ends-backups.md)
