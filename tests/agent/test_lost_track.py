@@ -76,7 +76,7 @@ async def test_a_primary_that_may_only_be_cut_off_excludes_its_cluster(seen, is_
     for each in seen:
         driver._observe(each, 0, 0, {})
     (observer,) = driver.observers
-    driver._step, observer.state, observer.settled_us = AsyncMock(), CacheState(50 * S), 50 * S
+    driver._step, observer.state, observer.seen_us = AsyncMock(), CacheState(50 * S), 50 * S
     driver.stop()
     await driver.run()
     (targets := Targets()).enrol("primary", 0)

@@ -157,8 +157,9 @@ class Driver:
         if isinstance(observed, Reading):
             in_use = (asked(self._target.settings, decision) for decision in decisions.values())
             stray = self._state.moved(observed).difference(*in_use)  # An edit may have dropped a setting.
-            if stray or self._state.unproven or self._keeper.left_behind.unwatched:
+            if stray or self._keeper.left_behind.unwatched:
                 self._observer.interrupt()
+            self._observer.doubt(self._state.settings_in(*UNSETTLED))
         if self._observer.wants_a_cut:
             self._stream.cut_wanted.set()
         if step.stuck:

@@ -2,7 +2,8 @@
 
 A reading is of one instant. The span between two is vouched for only if both show the arm's settings, on the
 same instance, with the same revision, and they are close together. It runs from the latest that the first
-can have been taken to the earliest that the second can.
+can have been taken to the earliest that the second can. Where the address can move, it is vouched for only
+once a later connection has led to the same instance.
 
 A span in which the target served nothing needs no vouch. That is so for a standby that counted no lookup, and
 for a target on this machine that has refused connections for longer than a crash lasts.
@@ -16,6 +17,7 @@ import secrets
 import zlib
 from array import array
 from collections.abc import Collection, Mapping
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
@@ -53,6 +55,14 @@ class Observations(NamedTuple):
     dropped: tuple[Dropped, ...] = ()
 
 
+class _Held(NamedTuple):
+    """What has been seen since the address was last known to lead to the instance."""
+
+    from_us: int
+    vouches: dict[tuple[str, int], Vouch]
+    idle_until_us: dict[int, int]
+
+
 def digest_of(instance: object) -> int:
     return 0 if instance is None else zlib.crc32(msgspec.json.encode(instance))
 
@@ -75,8 +85,8 @@ class Observer:
     def __init__(self, settings: Collection[str], max_gap_us: int, hit_metric: str | None) -> None:
         self.agent = 1 + secrets.randbits(31)
         """It tells this agent from another of its name."""
-        self.settled_us = 0
-        """It will say nothing more about the time before this."""
+        self.seen_us = 0
+        """No later reading is of the time before this."""
         self.unaffected: tuple[tuple[str, int], ...] = ()
         self.driven: tuple[tuple[str, int], ...] = ()
         self.confirmed: dict[str, Vouch] = {}
@@ -94,6 +104,7 @@ class Observer:
         self._last: Look | None = None
         self._serving_since_us: int | None = None
         self._vouches: dict[tuple[str, int], Vouch] = {}
+        self._held: _Held | None = None
         self._lookups: dict[tuple[Stamp, ...], tuple[list[int], array[int]]] = {}
         self._dropped: Dropped | None = None
         self._idle_from_us: int | None = None
@@ -109,8 +120,13 @@ class Observer:
         return self._last.reading if self._last else None
 
     @property
+    def settled_us(self) -> int:
+        """It will say nothing more about the time before this."""
+        return min(self.seen_us, self._held.from_us) if self._held else self.seen_us
+
+    @property
     def idle(self) -> bool:
-        return self._idle_from_us is not None and self._idle_from_us <= self.settled_us
+        return self._idle_from_us is not None and self._idle_from_us <= self.seen_us
 
     @property
     def waiting_lookups(self) -> int:
@@ -131,9 +147,16 @@ class Observer:
         """A reading failed, or the agent is about to write."""
         self.confirmed = {}
 
+    def doubt(self, settings: Collection[str]) -> None:
+        """A write of these may be spreading, whatever they read as."""
+        for name, decision in self._last.decisions.items() if self._last else ():
+            if asked(settings, decision):
+                self.confirmed.pop(name, None)
+
     def miss(self, earliest_us: int, latest_us: int, *, down: bool) -> None:
         """A reading failed. With `down`, because nothing listens at the target's address."""
         self.interrupt()
+        self._held = None
         down = down and self._last is not None and self._last.reading.local
         close = earliest_us - self._tried_us <= self._max_gap_us
         if down and close and self._idle_from_us is not None:
@@ -143,15 +166,15 @@ class Observer:
         elif self.unreadable:  # One failure of another kind is only the old connection's end.
             self._idle_from_us = None
         self.unreadable, self.down = True, down
-        self._tried_us, self.settled_us = latest_us, earliest_us - 1
+        self._tried_us, self.seen_us = latest_us, earliest_us - 1
 
     def skip(self, now_us: int, cause: str) -> None:
         """It cannot be read until a write has returned, and seals need not wait for that."""
         self._explain(now_us - 1, cause)
-        self.settled_us = max(self.settled_us, now_us - 1)
+        self.seen_us = max(self.seen_us, now_us - 1)
 
     def retire(self) -> None:
-        self._retired_us = self.settled_us
+        self._retired_us = self.seen_us
 
     def note_absence(
         self, from_us: int, until_us: int, unlisted_us: int = 0, left_as: Reading | None = None
@@ -185,6 +208,7 @@ class Observer:
             if self._unlisted_us and reading.standby and _counts(reading) == (0, 0):
                 self.note_absence(*self._unlisted_us)
         else:
+            self._follow_address(last.reading, reading)
             unbroken = self._extend(last, look)
             self._count(last, look, unbroken)
             self._note_idle(last, look)
@@ -202,7 +226,7 @@ class Observer:
                 self.confirmed[name] = span
         self._last = look
         self.unreadable = self.down = False
-        self._tried_us, self.settled_us = look.latest_us, look.earliest_us - 1
+        self._tried_us, self.seen_us = look.latest_us, look.earliest_us - 1
 
     def take(self) -> Observations:
         vouches, idle = tuple(self._vouches.values()), tuple(self._idle_until_us.items())
@@ -222,12 +246,20 @@ class Observer:
         self._causes = []
         return Observations(report, rows, dropped)
 
+    def _follow_address(self, before: Reading, after: Reading) -> None:
+        held, self._held = self._held if before.instance == after.instance else None, None
+        if after.may_have_moved:
+            self._held = held or _Held(self.seen_us, {}, {})
+        elif held:
+            self._vouches = dict(islice((self._vouches | held.vouches).items(), MAX_GROUPS))
+            self._idle_until_us = dict(islice((self._idle_until_us | held.idle_until_us).items(), MAX_GROUPS))
+
     def _explain(self, until_us: int, cause: str) -> None:
         """The time since it last spoke."""
-        from_us = self.settled_us + 1
+        from_us = self.seen_us + 1
         if self._causes and (last := self._causes[-1]).cause == cause and from_us <= last.to_us:
             self._causes[-1] = Cause(last.from_us, until_us, cause)
-        elif cause and self.settled_us and from_us < until_us and len(self._causes) < MAX_GROUPS:
+        elif cause and self.seen_us and from_us < until_us and len(self._causes) < MAX_GROUPS:
             self._causes.append(Cause(from_us, until_us, cause))
 
     def _lost_to_other_writes(self, last: Look, look: Look) -> bool:
@@ -256,20 +288,20 @@ class Observer:
         )
 
     def _extend_idle(self, until_us: int) -> None:
-        from_us = self._idle_from_us
-        if from_us is not None and from_us < until_us and len(self._idle_until_us) < MAX_GROUPS:
-            self._idle_until_us[from_us] = until_us
+        from_us, idle = self._idle_from_us, self._held.idle_until_us if self._held else self._idle_until_us
+        if from_us is not None and from_us < until_us and len(idle) < MAX_GROUPS:
+            idle[from_us] = until_us
 
     def _extend(self, last: Look, look: Look) -> dict[str, Vouch]:
         before, after = last.reading, look.reading
         if not after.unchanged_since(before) or look.earliest_us - last.latest_us > self._max_gap_us:
             return {}
-        unbroken = {}
+        unbroken, vouches = {}, self._held.vouches if self._held else self._vouches
         for name, span in self.confirmed.items():
             if after.holds(asked(self._settings, last.decisions[name])):
                 unbroken[name] = Vouch(name, span.version, span.arm, span.from_us, look.earliest_us)
-                if span.from_us < look.earliest_us and len(self._vouches) < MAX_GROUPS:
-                    self._vouches[name, span.from_us] = unbroken[name]
+                if span.from_us < look.earliest_us and len(vouches) < MAX_GROUPS:
+                    vouches[name, span.from_us] = unbroken[name]
         return unbroken
 
     def _count(self, last: Look, look: Look, unbroken: Mapping[str, Vouch]) -> None:
@@ -282,10 +314,10 @@ class Observer:
         if reset or not _counts_on(last.reading, look.reading):
             before = Usage(0, 0)
         hits, misses = after.hits - before.hits, after.misses - before.misses
-        time_us = max(look.earliest_us - 1, self.settled_us)
+        time_us = max(look.earliest_us - 1, self.seen_us)
         waiting = hits + misses + self.waiting_lookups
         if waiting > MAX_WAITING_LOOKUPS or (self.name_is_shared and hits + misses):
-            earlier = self._dropped or Dropped(self.settled_us, 0, 0)
+            earlier = self._dropped or Dropped(self.seen_us, 0, 0)
             self._dropped = Dropped(earlier.from_us, time_us + 1, earlier.count + hits + misses)
         elif hits + misses:
             stamps = tuple(

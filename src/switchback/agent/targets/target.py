@@ -58,6 +58,8 @@ class Reading(NamedTuple):
     """It serves nothing while it is cut off from its peers."""
     tells: bool = False
     """It has said whether it is `converging`."""
+    may_have_moved: bool = False
+    """It came over an old connection, so the address may lead to another server by now."""
     means: Callable[[Any, Any], bool] = operator.eq
     """Whether a value as the target spells it is one as an experiment's file does."""
 

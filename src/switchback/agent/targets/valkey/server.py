@@ -145,11 +145,11 @@ class Valkey:
             raise
 
     def _read_at_address(self) -> Reading:
-        may_have_moved = self._may_move and self._direct and not any(self._direct.values())
+        may_have_moved = self._may_move and bool(self._direct) and not any(self._direct.values())
         if may_have_moved and time.monotonic() - self._dialled_s >= REDIAL_S:
             self._client = self._address.follow(self._client)
-            self._dialled_s = time.monotonic()
-        reading = self._read()
+            self._dialled_s, may_have_moved = time.monotonic(), False
+        reading = self._read()._replace(may_have_moved=may_have_moved)
         self._address.check_those_left()
         return reading
 

@@ -1,0 +1,125 @@
+"""A span is vouched for only if the arm truly served in it. The driver runs on a clock of the test's."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from switchback.agent.targets.driver import Driver
+from switchback.agent.targets.membership import Membership
+from switchback.agent.targets.observer import Look, Observer
+from switchback.agent.targets.pending import PendingRestore
+from switchback.agent.targets.specs import CommandSpec
+from switchback.agent.targets.target import Reading, Usage
+from switchback.agent.targets.watchdog import Duty
+from switchback.clock import Interval
+from switchback.node.stamper import Choice, Decision
+from switchback.wire.stamp import Arm
+from switchback.wire.vouch import CacheState
+from tests.agent.test_lost_track import ON_TREATMENT
+from tests.agent.test_parts import GOOD, STAMP, witnessed
+from tests.agent.test_rules import CONTROL, TREATMENT, S
+
+ARMS = {"pool": CONTROL}, {"pool": TREATMENT}
+DECISION = Decision(STAMP, Choice(Arm.TREATMENT, ARMS[1]), Choice(Arm.CONTROL, ARMS[0]))
+
+
+class Pool:
+    """A change takes `takes_s`, and the old value is read meanwhile."""
+
+    settings = ("pool",)
+
+    def __init__(self, value, takes_s):
+        self.now_us, self._takes_us = S, takes_s * S
+        self.changes, self._shown = [(-self._takes_us, value)], value
+
+    def monotonic_us(self):
+        return self.now_us
+
+    def read(self, _=None):
+        at_us, value = self.changes[-1]
+        self._shown = value if self.now_us >= at_us + self._takes_us else self._shown
+        return Reading({"pool": self._shown})
+
+    def apply(self, change, _):
+        self.set(change.values["pool"])
+
+    def set(self, value):
+        if value != self.changes[-1][1]:
+            self.changes.append((self.now_us, value))
+
+    def served_treatment(self, vouch):
+        at_us, value = [each for each in self.changes if each[0] < vouch.to_us][-1]
+        return value == TREATMENT and at_us + self._takes_us <= vouch.from_us
+
+
+class Driven:
+    """A new agent in a treatment block. `last` is what the ledger has."""
+
+    def __init__(self, pool, last, folder=PendingRestore(), is_shared=False):  # noqa: B008
+        self.pool, self.grant = pool, SimpleNamespace(name_is_shared=is_shared, cache=last)
+        run = SimpleNamespace(version=1, settings=ARMS)
+        experiments = [SimpleNamespace(name="e", halted=False, start_us=0, runs=[run])]
+        self.stream = stream = Mock(first_state=last, question=None, halted_here=False, news=asyncio.Event())
+        stream.now = lambda: Interval(pool.now_us, pool.now_us)
+        stream.grant_state = Mock(experiments=experiments, fix=Mock(at=lambda us: Interval(us, us)))
+        stream.link.grant, watch = self.grant, Mock(duty=Duty(folder))
+        watch.orders.spec = CommandSpec([], [], [], timeout_s=3, converges_us=60 * S)
+        self.observer, state_dir = Observer(["pool"], 5 * S, None), Mock(owed_age_us=lambda: 0, owed_by=int)
+        self.driver = Driver(pool, self.observer, stream, state_dir, watch, Membership(), S, pool)
+
+    async def run(self, seconds):
+        """Return its vouches, each of which is true."""
+        for _ in range(seconds):
+            await self.driver._step()
+            self.pool.now_us += S
+        vouches = self.observer.take().report.vouches
+        assert all(map(self.pool.served_treatment, vouches))
+        return vouches
+
+
+@pytest.fixture(autouse=True)
+def treatment_block(monkeypatch):
+    monkeypatch.setattr("switchback.agent.targets.driver.due", lambda _, us: ({"e": DECISION}, us + S))
+
+
+@pytest.mark.parametrize("folder", [ON_TREATMENT, PendingRestore()], ids=["the same", "another"])
+async def test_an_agent_that_holds_control_as_it_starts_does_not_vouch_for_the_old_value(folder):
+    last = CacheState(0, pending_restore=ON_TREATMENT.encode(), agent=1)
+    agent = Driven(Pool(TREATMENT, takes_s=15), last, folder)
+    agent.stream.has_committed.return_value = False
+    assert not await agent.run(4)
+    agent.stream.has_committed.return_value = True
+    assert await agent.run(80)
+
+
+async def test_an_agent_that_stops_does_not_vouch_for_the_old_value():
+    assert await (agent := Driven(Pool(CONTROL, takes_s=15), None)).run(30)
+    agent.driver.stop()
+    await agent.run(1)
+    assert not await agent.run(3)
+
+
+OLD, NEW = GOOD._replace(may_have_moved=True), Reading({"p": "lru"}, instance="new")
+
+
+@pytest.mark.parametrize(
+    ("then", "until_s"), [([], 2), ([GOOD], 5), ([NEW], 2), ([OLD._replace(values=NEW.values), GOOD], 4)]
+)
+def test_readings_over_an_old_connection_vouch_once_a_new_one_has_led_to_their_server(then, until_s):
+    (vouch,) = witnessed(GOOD, GOOD, OLD, OLD, *then).report.vouches
+    assert vouch.to_us == until_s * S
+
+
+@pytest.mark.parametrize(("instance", "is_idle"), [("old", True), ("new", False)])
+def test_blocks_wait_for_that_connection_and_so_does_the_word_that_a_standby_was_idle(instance, is_idle):
+    observer, standby = (
+        Observer(["p"], 2 * S, None),
+        Reading({}, False, "old", usage=Usage(0, 0), standby=True),
+    )
+    for at_s in 1, 2, 3:
+        observer.see(Look(standby._replace(may_have_moved=at_s > 1), at_s * S, at_s * S, {}))
+    assert observer.settled_us < S and not observer.take().report.idle
+    observer.see(Look(standby._replace(instance=instance), 4 * S, 4 * S, {}))
+    assert observer.settled_us > 3 * S and bool(observer.take().report.idle) == is_idle
