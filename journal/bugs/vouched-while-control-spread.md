@@ -6,7 +6,7 @@
 
 **Cause.** A new agent applies control until the ledger has its pending restore, and a stopping one applies it for good. A slow target prints the old value meanwhile, which is
 the scheduled treatment. Two such readings in a row made a vouch. On an idle machine the ledger answers between the first and the second, so there is none.
-An agent in another folder holds control for far longer, and vouched for all of that rollout.
+An agent in another folder holds control for far longer, and vouched for all of that rollout: 311 of 2,280 rows were wrong.
 
 **Fix.** No experiment is vouched for while one of its settings has a write that is not serving. That replaces the narrower rule for a write that undoes another.
 

@@ -95,7 +95,8 @@ async def test_an_agent_that_holds_control_as_it_starts_does_not_vouch_for_the_o
 
 
 async def test_an_agent_that_stops_does_not_vouch_for_the_old_value():
-    assert await (agent := Driven(Pool(CONTROL, takes_s=15), None)).run(30)
+    agent = Driven(Pool(CONTROL, takes_s=15), None)
+    assert await agent.run(30)
     agent.driver.stop()
     await agent.run(1)
     assert not await agent.run(3)
