@@ -7,12 +7,15 @@ obeyed a halt file, while every row of two treatment blocks was included.
 
 **Cause.** The ledger doubts a cache from its first report. A cache made none without fleet time, nor without a callback.
 
-**Fix.** Every cache spools a report as it starts, on its own clock, which [format 6](../format-6.md) shifts as it does rows. One with no `on_flip` gets one that does nothing, so a single rule
-covers all caches and their forks. It still applies only the experiments that it asks for.
+**Fix.** Every cache spools a report as it starts, on its own clock, which [format 6](../format-6.md) shifts as it does rows. With no `on_flip`, what it serves follows from its grant and the time alone,
+so `Vouching` works its spans out from those. Its forks use the same grant, or else start a stream of their own before they answer.
 
-**Cost.** One more batch for each cache. One that ends in an outage takes 8 s over it. A lasting fork of a cache with no `on_flip` now has a stream of its own.
+**Cost.** One more batch for each cache. One that ends in an outage takes 8 s over it, and follows its schedule meanwhile, without hearing of a halt.
 
-**What failed.** Model testers found two faults in the first version, for caches with no `on_flip`. One that forks for each connection never served treatment, so forks again
-begin with their parent's grant. And a stopping one vouched for the arm that it no longer handed out, so its vouches now end as it begins to exit.
+**What failed.** The first version gave such a cache a callback that did nothing, and model testers found four faults in that. A cache that forks for each connection never served treatment.
+A stopping one vouched for an arm that it no longer handed out. [A lost one excluded its cluster](lost-token-cache-excludes.md). And `halt` said that it applied settings with `on_flip`.
+By the code, it also vouched past its lease if its thread was stalled.
+
+Ending the vouches as it began to exit still left a few rows under the wrong arm: those that it served on control between leaving the roster and ending. So it now keeps its arms.
 
 **Tests.** `tests/node/test_unvouched_caches.py`.

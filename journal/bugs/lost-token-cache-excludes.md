@@ -6,6 +6,8 @@
 
 **Cause.** The parent never replies, so it is taken for a cache that sends no tokens, and such a cache's silence now excludes.
 
-**Fix.** None yet. A fork's use of tokens could reach its parent through their shared board. `status` names the cache meanwhile.
+**Fix.** Whether a token has been read is one byte that a cache shares with all its forks, with or without `on_flip`. That covers spare workers too.
 
-**Test.** `test_a_cache_whose_forks_send_tokens_need_not_vouch`, an expected failure.
+A cache that is lost before it has read any token sends the same bytes as one that never will. The manual says how to tell the servers at once.
+
+**Test.** `test_a_cache_whose_forks_send_tokens_need_not_vouch`.

@@ -196,3 +196,26 @@ def test_no_pending_restore_is_dropped_for_want_of_room():
     for number in range(MAX_PENDING + 2):
         callbacks.note_pending(f"node-{number}", [f"e{number}"], us(70))
     assert callbacks.pending[OTHERS].experiments == [f"e{MAX_PENDING}", f"e{MAX_PENDING + 1}"]
+
+
+@pytest.mark.parametrize("must_vouch", [False, True], ids=["an older log", "today"])
+def test_a_cache_that_is_cut_off_before_its_first_report_is_unconfirmed(must_vouch):
+    (cluster := Cluster()).at(70).apply(Join("a", "a", "cache", us(69), must_vouch=must_vouch))
+    assert cluster.unconfirmed() == [(69, 120)] * must_vouch
+    cluster.at(90).apply(Mark("a", True, None))
+    assert cluster.unconfirmed(3) == [(180, 240)] * must_vouch
+
+
+@pytest.mark.parametrize("falls_silent", [False, True])
+@pytest.mark.parametrize("kind", ["vouches", "sends tokens", "makes no reports"])
+def test_a_new_cache_s_first_word_ends_the_doubt(kind, falls_silent):
+    (cluster := Cluster()).at(70).apply(join := Join("a", "a", "cache", us(69), must_vouch=True))
+    if falls_silent:
+        cluster.at(90).apply(Mark("a", True, None))
+        cluster.apply(join)
+    cluster.at(180).open(3)
+    if kind == "makes no reports":
+        cluster.at(245).send("a", 245)
+    else:
+        cluster.report("a", (69, 245), (100, 245), serves_others=kind == "vouches")
+    assert cluster.unconfirmed(3) == []

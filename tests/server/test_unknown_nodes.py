@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from switchback.clock import SECOND_US
+from switchback.node.link.session import Session
 from tests.server.clients import CLUSTER, started
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
@@ -149,3 +150,26 @@ async def test_seals_name_a_node_that_is_cut_off_before_a_server_knows_of_it(kin
     cut_us = true_us()
     await asyncio.sleep(25)
     assert seals_that_name_nobody(world, cut_us) == []
+
+
+@simulated
+async def test_a_cache_that_is_cut_off_with_its_first_grant_excludes_its_cluster(monkeypatch):
+    world, _ = await running(lease_us=5 * SECOND_US)
+    cache = world.node(CLUSTER, cache=True)
+    add_batches = Session._add_batches
+    monkeypatch.setattr(
+        Session,
+        "_add_batches",
+        lambda self, *rest: self._link is cache.stream.link or add_batches(self, *rest),
+    )
+    while not cache.stream.link.grant:
+        await asyncio.sleep(0.01)
+    world.network.cut((cache.place,), ("s",))
+    cut_us = true_us()
+    await asyncio.sleep(25)
+    seals = [seal for seal in Stored(world.install).logs[CLUSTER].seals if seal.plan.start_us > cut_us]
+    assert len(seals) > 5
+    for seal in seals:
+        assert [(each.from_us, each.to_us) for each in seal.doubts] == [
+            (seal.plan.start_us, seal.plan.end_us)
+        ]

@@ -1,6 +1,7 @@
-"""Nodes with `on_flip`. A callback changes only its own process, so a node that has ended owes nothing.
+"""Caches, and nodes with `on_flip`. Each changes only its own process, so one that has ended owes nothing.
 
-1. A cache that serves other nodes, and sends them no token, must vouch for as long as it lives.
+1. A cache that serves other nodes, and sends them no token, must vouch for as long as it lives. Every
+   cache is taken for such a one from when it registers, until it says otherwise.
 2. A node whose callback says that it is `shared` is of an earlier release, and nothing can confirm what that
    drives. Its grants are expired, so it restores control. The experiments that it was meant for are
    unconfirmed from then on, and control that it did not restore is pending, until an operator answers for it.
@@ -40,6 +41,7 @@ class Callback(msgspec.Struct, array_like=True):
     is_shared: bool = False
     unvouched: dict[str, Spans] = {}
     """By open block. A cache shows that it sends tokens only at its first reply. These then go."""
+    has_reported: bool = True
 
 
 class PendingRestore(msgspec.Struct, array_like=True):
@@ -66,7 +68,17 @@ class Callbacks(msgspec.Struct, array_like=True):
     silent: dict[str, Silent] = {}
     """By stream."""
 
+    def expect(self, stream: str, node: str, born_us: int) -> None:
+        self.live.setdefault(stream, Callback(node, born_us, serves_others=True, has_reported=False))
+
+    def stop_expecting(self, stream: str) -> None:
+        """Its first report says from when it served. A cache of 0.6.0 with no `on_flip` makes none."""
+        if stream in self.live and not self.live[stream].has_reported:
+            del self.live[stream]
+            self.silent.pop(stream, None)
+
     def take(self, stream: str, node: str, report: DriverReport, plans: Sequence[BlockPlan]) -> None:
+        self.stop_expecting(stream)
         unvouched_us = self.silent.pop(stream).unvouched_us if stream in self.silent else None
         own = self.live.setdefault(stream, Callback(node, unvouched_us or report.from_us))
         own.serves_others, own.ignores, own.is_shared = report.serves_others, report.ignores, report.shared

@@ -12,7 +12,6 @@ The rules:
 same reason, a log keeps the rules of an older format until its `Upgrade` record: see `ledger.migration`.
 """
 
-from collections import Counter
 from collections.abc import Container, Iterator
 from copy import copy
 from math import inf
@@ -21,7 +20,7 @@ from typing import Literal
 import msgspec
 
 from switchback.errors import FormatError
-from switchback.ledger import appliers, calls, deaths, long_requests, sealing, sources
+from switchback.ledger import appliers, calls, deaths, late_answers, long_requests, sealing, sources
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.fold import FIRST_MINUTES_US, Fold, Kinds, RunningTotals
@@ -56,18 +55,13 @@ from switchback.ledger.records import (
 from switchback.ledger.refold import withdraw
 from switchback.ledger.rewind import rewind
 from switchback.ledger.roster import RosterEntry
-from switchback.ledger.seal import LATEST_FORMAT, Doubt, LateNote, Missing, Report, Seal
+from switchback.ledger.seal import LATEST_FORMAT, Doubt, Missing, Report, Seal
 from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.ledger.totals import add_minutes
 from switchback.schedule.plan import BlockPlan
-from switchback.spans import Span, union
-from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.batch import Batch, checksum_of, decode_batch
 from switchback.wire.frames import decode
-from switchback.wire.messages import LateAnswer
-from switchback.wire.rounding import TICK_US
-from switchback.wire.stamp import Stamp, Status
 
 _SUM_BYTES, _TALLY_BYTES = 256, 16
 _state_decoder = msgspec.msgpack.Decoder(State)
@@ -196,6 +190,8 @@ class Ledger:
             if watermark_us > stream.watermark_us:
                 sealing.note_report(state, stream, watermark_us, record.held_back_us)
                 stream.watermark_us = watermark_us
+                if stream.role == "cache" and not (batch.cache and batch.cache.driver):
+                    state.callbacks.stop_expecting(batch.stream)
         self._take_source_or_target(record, batch)
         if (folding := self._folding) is None:
             folding = self._folding = Fold.for_tallies(state.tallies)
@@ -404,6 +400,8 @@ class Ledger:
             return
         mark.closed, stream.ended_us = False, None
         self._welcome(join)
+        if join.must_vouch:
+            state.callbacks.expect(join.stream, join.node, join.born_us)
         self.greeted[join.stream] = self.greeted.get(join.stream, 0) + 1
         if not join.again:
             self._hear(stream)
@@ -484,38 +482,10 @@ class Ledger:
             if not answers:
                 del state.late[stream]
 
-    def _lost_stamps(self, run: Run) -> list[Stamp]:
-        """Those that confirm a block which a restore lost, or which only the lost history knew of."""
-        state = self.state
-        if state.restored_us is None:
-            return []
-        settled = run.first_us < max(state.restored_us, state.at_us - NEWBORN_WAIT_US)
-
-        def lost(stamp: Stamp) -> bool:
-            unknown = settled and stamp.block > state.opened.get(stamp.experiment, -1)
-            return unknown or stamp.block >= state.lost_from.get(stamp.experiment, inf)
-
-        return [stamp for stamp in run.group.stamps if stamp.status is Status.CONFIRMED and lost(stamp)]
-
     def _answer_late(self, batch: Batch, runs: list[Run], shift_us: int) -> list[Report]:
-        state = self.state
-        count, by_block = 0, Counter[tuple[str, int]]()
-        spans_us: list[Span] = []
-        for run in runs:
-            late, in_blocks = state.sealed.late_in(run, lost := self._lost_stamps(run))
-            spans_us += [(run.first_us, run.last_us + TICK_US)] if lost else state.sealed.spans_in(run)
-            count += late
-            by_block.update(in_blocks)
-        if not count:
+        if (found := late_answers.answer_to(self.state, batch, runs, shift_us)) is None:
             return []
-        by_experiment: Counter[str] = Counter()
-        node = state.roster.streams[batch.stream].node
-        notes: list[Report] = []
-        for (experiment, block), late in by_block.items():
-            by_experiment[experiment] += late
-            notes.append(LateNote(state.cluster, experiment, block, batch.stream, node, late))
-        own_us = [(start - shift_us, end - shift_us) for start, end in union(spans_us) if count < batch.count]
-        answer = LateAnswer(batch.seq, count, dict(by_experiment), tuple(own_us))
-        state.late.setdefault(batch.stream, []).append(answer)
+        answer, notes = found
+        self.state.late.setdefault(batch.stream, []).append(answer)
         self.late_bytes += answer_bytes(answer)
         return notes

@@ -34,6 +34,8 @@ class Join(_Record, frozen=True, tag=3):
     """Its mark, if that had moved to the archive."""
     again: bool = False
     """It keeps registering and sends no batch, so this does not end its silence, or a mark."""
+    must_vouch: bool = False
+    """It is a cache that has sent no batch yet, and may be cut off before it does."""
 
 
 class Deliver(_Record, frozen=True, tag=4):

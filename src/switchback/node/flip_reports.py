@@ -1,4 +1,4 @@
-"""What a stream tells the servers about its flip callback.
+"""What a stream tells the servers about its flip callback, and about the arms that it serves to others.
 
 `halt` waits until no live node has control pending, and `status` shows a callback that fails. A cache that
 sends no tokens also vouches for its arms, since the nodes that it serves cannot see them.
@@ -12,12 +12,12 @@ from switchback.clock import SECOND_US, Fix
 from switchback.node.asks import Asks
 from switchback.node.flipper import Flipper
 from switchback.node.spool.records import Origin
-from switchback.node.stamper import Choice, GrantState, Settings, decide, is_over
+from switchback.node.stamper import Choice, GrantState, Settings, is_over
 from switchback.node.vouching import Vouching
 from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS
 from switchback.wire.messages import ExperimentGrant, Grant
 from switchback.wire.node_report import NodeReport
-from switchback.wire.stamp import Arm, Status
+from switchback.wire.stamp import Arm
 from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheReport, DriverReport, Duty
 
 LONGEST_EXIT_US = 12 * SECOND_US
@@ -26,10 +26,15 @@ LONGEST_EXIT_US = 12 * SECOND_US
 
 class FlipReports:
     def __init__(
-        self, flipper: Flipper, origin: Origin, in_children: Callable[[], Mapping[str, Choice]]
+        self,
+        flipper: Flipper | None,
+        origin: Origin,
+        in_children: Callable[[], Mapping[str, Choice]],
+        sends_tokens: Callable[[], bool],
     ) -> None:
         """`in_children` gives the controls that are pending in forked children which cannot say so."""
         self._in_children = in_children
+        self._sends_tokens = sends_tokens
         self._over: set[str] = set()
         self.exit_us: int | None = None
         """Once the process is ending, by when it and its settings will have. The ledger takes the report's
@@ -38,16 +43,24 @@ class FlipReports:
         self.is_cache = origin.role == "cache"
         self._origin = origin
         self._asks = Asks()
-        self._vouching = Vouching()
+        self.vouching = Vouching()
         self._granted: tuple[ExperimentGrant, ...] = ()
         """As the servers gave them, since only their halts are final."""
         self._reported_us: int | None = None
-        self._reported: tuple[set[str], bool] = set(), False
+        self._reported: tuple[set[str], bool, bool] = set(), False, self.is_cache
+
+    @property
+    def serves_others(self) -> bool:
+        return self.is_cache and not self._sends_tokens()
+
+    @property
+    def _failure(self) -> str:
+        return self._flipper.failure if self._flipper else ""
 
     def on_grant(self, grant: Grant) -> None:
         self._granted = grant.experiments
         for owed in grant.owed:
-            if owed.stream == grant.stream:
+            if self._flipper and owed.stream == grant.stream:
                 self._flipper.correct_control(owed.experiment, owed.control)
 
     def review(self, grant_state: GrantState, now_us: int) -> None:
@@ -55,31 +68,26 @@ class FlipReports:
         low_us = grant_state.fix.at(now_us).low_us if grant_state.fix else 0
         self._over = {grant.name for grant in self._granted if grant.halted or is_over(grant, low_us)}
         if self.is_cache and not self.exit_us:
-            stamps = (each.stamp for each in decide(grant_state, now_us)[0].values() if each.stamp)
-            held = {stamp.experiment: stamp for stamp in stamps if stamp.status is Status.CONFIRMED}
-            self._vouching.review(held, now_us)
+            self.vouching.review(grant_state, now_us)
 
-    def note_exit(self, grant_state: GrantState, now_us: int, *, keeps_arms: bool = True) -> None:
-        """A callback's settings outlast the stream, but a request that asks for its arm gets control."""
+    def note_exit(self, grant_state: GrantState, now_us: int) -> None:
         self.review(grant_state, now_us)
-        if not keeps_arms:
-            self._vouching.review({}, now_us)
         self.exit_us = self.exit_us or now_us + LONGEST_EXIT_US
-        self._vouching.hold_until(self.exit_us)
+        self.vouching.hold_until(self.exit_us)
 
     @property
     def has_news(self) -> bool:
-        """Whether a halt may be waiting for the next report."""
+        """Whether a halt may be waiting for the next report, or the cache has turned out to send tokens."""
         return self._reported != self._summary()
 
     def report(
-        self, grant_state: GrantState, now_us: int, own: NodeReport, *, gives_tokens: bool, last: bool
+        self, grant_state: GrantState, now_us: int, own: NodeReport, *, last: bool
     ) -> CacheReport | None:
         """Call `on_cut` once it is in a batch. A cache may serve, and end, before it reaches a server."""
         if (fix := grant_state.fix) is None and not self.is_cache:
             return None
         self.review(grant_state, now_us)
-        serves_others = self.is_cache and not gives_tokens
+        serves_others = self.serves_others
         duties = self._duties(last)
         driver = DriverReport(
             machine=0,
@@ -87,9 +95,9 @@ class FlipReports:
             serves_others=serves_others,
             from_us=self._reported_us or self._dated_us(self._origin.born_us, fix),
             to_us=self._dated_us(self.exit_us or now_us, fix),
-            vouches=self._vouching.vouches(fix) if serves_others and fix else (),
+            vouches=self.vouching.vouches(fix) if serves_others and fix else (),
             duties=duties,
-            failure=self._flipper.failure.encode(errors="replace").decode()[:MAX_DETAIL_CHARACTERS],
+            failure=self._failure.encode(errors="replace").decode()[:MAX_DETAIL_CHARACTERS],
             finished=last and not duties,
         )
         halts = tuple(name for name in own.halts if all(duty.experiment != name for duty in duties))
@@ -97,17 +105,19 @@ class FlipReports:
 
     def on_cut(self, report: DriverReport, now_us: int, *, in_fleet_time: bool) -> None:
         self._reported_us, self._reported = report.to_us if in_fleet_time else None, self._summary()
-        self._vouching.forget_before(now_us)
+        self.vouching.forget_before(now_us)
 
     def _dated_us(self, monotonic_us: int, fix: Fix | None) -> int:
         """On the batch's clock."""
         return fix.at(monotonic_us).low_us if fix else max(0, monotonic_us + self._origin.own_offset_us)
 
-    def _summary(self) -> tuple[set[str], bool]:
-        return set(self._controls(self._granted)), bool(self._flipper.failure)
+    def _summary(self) -> tuple[set[str], bool, bool]:
+        return set(self._controls(self._granted)), bool(self._failure), self.serves_others
 
     def _controls(self, granted: tuple[ExperimentGrant, ...]) -> dict[str, Settings]:
         """For what may be on treatment, and what the callback may yet put there."""
+        if not self._flipper:
+            return {}
         live = (grant for grant in granted if grant.name not in self._over)
         controls = {grant.name: grant.runs[0].settings[Arm.CONTROL] if grant.runs else {} for grant in live}
         pending = {**self._in_children(), **self._flipper.pending_controls()}
@@ -122,6 +132,7 @@ class FlipReports:
 
     def applies(self, now_us: int) -> tuple[str, ...] | None:
         """The callback applies every experiment, but for one whose treatment has always failed."""
+        assert self._flipper
         flipper, granted = self._flipper, [grant.name for grant in self._granted]
         self._asks.names.update(granted)
         self._asks.names -= {name for name, ever in flipper.treated.items() if not ever}

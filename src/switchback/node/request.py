@@ -7,6 +7,7 @@ calls are in _request.c, which comes back here for anything rare.
 
 import contextlib
 import copy
+import mmap
 import sys
 from array import array
 from collections.abc import Callable, Mapping
@@ -118,7 +119,7 @@ class StampSet(StampSetBase):
 
     def note_token(self) -> None:
         if self.source:
-            self.source.gives_tokens = True
+            self.source.note_token()
 
     def note_non_number(self, metric: str) -> None:
         if len(self.recorder.non_numbers) < MAX_CACHED:
@@ -186,14 +187,21 @@ def _read_token(token: object) -> tuple[Stamp, ...]:
 class RequestSource(RequestSourceBase):
     """Where requests begin."""
 
-    gives_tokens = False
-    """Whether the app has ever read a request's token."""
     has_middleware = False
     """That reads every token, whether or not a reply carries it."""
     signing_keys: tuple[bytes, ...] = ()
     """From its latest grants, for what the cluster's nodes tell each other. The newest is first."""
 
-    def __init__(self, clock: Clock) -> None:
+    def __init__(self, clock: Clock, *, is_cache: bool = False) -> None:
         self.open_requests = OpenRequests()
+        self._has_read_token = mmap.mmap(-1, 1) if is_cache else bytearray(1)
+        """A cache shares this with its forks, since a parent or a spare worker never replies."""
         is_system = getattr(type(clock), "monotonic_us", None) is SystemClock.monotonic_us
         self._clock = MONOTONIC_CLOCK_ID if is_system else lambda: clock.monotonic_us() * 1000
+
+    def note_token(self) -> None:
+        if not self.has_middleware:
+            self._has_read_token[0] = 1
+
+    def sends_tokens(self) -> bool:
+        return bool(self._has_read_token[0]) and not self.has_middleware

@@ -27,10 +27,6 @@ from switchback.wire.limits import new_stream_id
 _log = logging.getLogger("switchback")
 
 
-def change_nothing(*_: object) -> None:
-    """The `on_flip` of a cache that has none. It must vouch for its arms, and its forks too, all the same."""
-
-
 class NodeOptions(NamedTuple):
     cluster: str
     config: ClientConfig
@@ -43,6 +39,10 @@ class NodeOptions(NamedTuple):
     clock: Clock
     read_token: Callable[[], str] | None = None
 
+    def serving_nobody(self) -> "NodeOptions":
+        """For a node that the SDK opens by itself, and that no request begins at."""
+        return self._replace(on_flip=None, role="app")
+
 
 class RunningStream:
     """A node's stream in one process. It takes measurements at once, and sends them once it has a thread."""
@@ -54,7 +54,7 @@ class RunningStream:
         self.problem = ""
         """Why it has no thread."""
         self.open = True
-        stream, now_us = new_stream_id(first_shard=bool(on_flip) and role == "cache"), clock.monotonic_us()
+        stream, now_us = new_stream_id(first_shard=role == "cache"), clock.monotonic_us()
         name = name or f"{socket.gethostname()[:100]}:{os.getpid()}"
         origin = Origin(stream, name, role, boot_id(), born_us or now_us, clock.wall_us() - now_us, float32)
         opener = partial(self._open_connection, config)
@@ -65,7 +65,6 @@ class RunningStream:
         self._callbacks = CallbackThread(on_flip) if on_flip else None
         apply = self._callbacks.apply if self._callbacks else None
         self.stream = Stream(self._link_config, spool, source, self._call_soon, apply)
-        self.stream.applies_by_asking |= on_flip is change_nothing
 
     @property
     def is_in_callback(self) -> bool:

@@ -25,7 +25,7 @@ from switchback.node.parent_watch import LOOK_S, ParentWatch
 from switchback.node.pending_children import Tie, untie
 from switchback.node.process import is_forked_worker, process
 from switchback.node.request import RequestSource, StampSet
-from switchback.node.running import NodeOptions, RunningStream, change_nothing
+from switchback.node.running import NodeOptions, RunningStream
 from switchback.node.runtime import OnFlip
 from switchback.node.spool.orphans import spool_root
 from switchback.node.spool.recorder import RowSink
@@ -85,8 +85,6 @@ def connect(
             "all it does, pass shared=False. For a setting that outlives the process, such as a server's or "
             "a file's, run `switchback agent` instead: see docs/agent.md."
         )
-    if role == "cache" and on_flip is None:
-        on_flip = change_nothing
     read_token = None
     if not isinstance(config, ClientConfig):
         read_token, config = token_reader(config), load_config(config)
@@ -108,7 +106,7 @@ class Node(RequestSource):
     """Safe to share between threads, tasks and forked children. Timeouts are in seconds."""
 
     def __init__(self, options: NodeOptions, labels: Mapping[str, str | int] | None = None) -> None:
-        super().__init__(options.clock)
+        super().__init__(options.clock, is_cache=options.role == "cache")
         self._labels = (tuple(labels), *labels.values()) if labels else ()
         self._options = options
         self._running: RunningStream | None = None
@@ -133,7 +131,7 @@ class Node(RequestSource):
 
     @property
     def _serves_to_the_end(self) -> bool:
-        return bool(self._options.on_flip) and self._options.role == "cache"
+        return self._options.role == "cache"
 
     def _let_go(self, deadline_s: float) -> None:
         self._options = self._options._replace(on_flip=None)
@@ -224,7 +222,7 @@ class Node(RequestSource):
     def _successor_sink(self) -> RowSink:
         process.notice_fork()
         with process.lock:
-            self._successor = self._successor or Node(self._options._replace(on_flip=None))
+            self._successor = self._successor or Node(self._options.serving_nobody())
             self._successor._death_told_pid = self._death_told_pid
         return self._successor._row_sink()
 
@@ -364,7 +362,7 @@ class Node(RequestSource):
         with process.lock:
             is_used = not self._running or (self._running.open and not self._running.stream.is_unused)
             if is_used and self._is_last and not (process.is_ending or is_death()):
-                Node(self._options._replace(on_flip=None, role="app"))
+                Node(self._options.serving_nobody())
 
     @property
     def _is_last(self) -> bool:
@@ -397,7 +395,7 @@ class Node(RequestSource):
                 self._death_told_pid = os.getpid()
                 running.stream.note_crash()
         elif self._is_last:
-            process.reopeners[self._cluster_key] = partial(Node, self._options._replace(on_flip=None))
+            process.reopeners[self._cluster_key] = partial(Node, self._options.serving_nobody())
 
     @property
     def _is_open(self) -> bool:

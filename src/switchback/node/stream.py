@@ -88,15 +88,15 @@ class Stream(GrantHolder):
         self._pacer = Pacer(self.link, clock, self._tick)
         self.is_unused = False
         """It began only to flip a child that was born on treatment. Its death would follow the schedule."""
-        self.applies_by_asking = apply is None
-        """False if a callback applies every experiment."""
         self._owes_heartbeat = False
         self._reported_seq: int | None = None
         """The first batch that has its callback's duties."""
         self._warnings = Warnings(self.link)
         self.flipper = apply and Flipper(apply, lambda: self.grant_state, self._on_applied, clock)
-        self._flip_reports = self.flipper and FlipReports(
-            self.flipper, spool.origin, self.pending_children.controls
+        self._flip_reports = (
+            FlipReports(self.flipper, spool.origin, self.pending_children.controls, source.sends_tokens)
+            if apply or self._must_vouch
+            else None
         )
         self._changed = asyncio.Event()
         self._tasks: list[asyncio.Task[None]] = []
@@ -117,7 +117,7 @@ class Stream(GrantHolder):
 
     @property
     def _must_vouch(self) -> bool:
-        return bool(self._flip_reports and self._flip_reports.is_cache)
+        return self.spool.origin.role == "cache"
 
     def expect_children(self) -> None:
         """Call this before a fork, while the loop stands still. What `on_flip` applied holds for no child."""
@@ -125,12 +125,14 @@ class Stream(GrantHolder):
             with contextlib.suppress(OSError):
                 self.parent_watch = self.parent_watch or ParentWatch()
                 self.pending_children.expect(self.flipper.pending_controls())
-        if not self.applies_by_asking or self.children or self._closing:
+        if self.flipper or self.children or self._closing:
             return
         with contextlib.suppress(OSError):  # Then each child starts a stream of its own.
             children = Children(self.spool, self._clock, lambda hurry: self.cut(hurry=hurry))
             children.board.post(self.grant_state)
             self.children = children
+            if self._flip_reports:
+                self._flip_reports.vouching.lag_us = REREAD_US
             self._call_soon(children.beat)
 
     def stop(self) -> None:
@@ -197,16 +199,17 @@ class Stream(GrantHolder):
 
     def _learn(self, grant_state: GrantState) -> None:
         super()._learn(grant_state)
+        if self._flip_reports:  # A vouch must end before any request gets another arm.
+            self._flip_reports.review(grant_state, self._clock.monotonic_us())
         self.repin = partial(self._repin, grant_state)
         self._source._follow(self.repin)
-        if self.children:
+        if self.children and not self._closing:  # They must leave, and not run control under its stream.
             self.children.board.post(grant_state)
         self._changed.set()
-        if self.flipper and self._flip_reports:
+        if self.flipper:
             self.flipper.poke()
-            self._flip_reports.review(grant_state, self._clock.monotonic_us())
-            if grant_state.fix and self._flip_reports.has_news:
-                self._call_soon(self._report_flips)
+        if self._flip_reports and grant_state.fix and self._flip_reports.has_news:
+            self._call_soon(self._report_flips)
 
     def _on_children_gone(self) -> None:
         self._changed.set()
@@ -229,7 +232,7 @@ class Stream(GrantHolder):
         self._asks.names.update(self._pin.asked.copy().keys() & self._pin.settings.keys())
 
     def _asked(self, now_us: int) -> tuple[str, ...] | None:
-        if self._flip_reports and not self.applies_by_asking:
+        if self._flip_reports and self.flipper:
             return self._flip_reports.applies(now_us)
         self._note_asked()
         granted = [grant.name for grant in self.link.grant.experiments] if self.link.grant else []
@@ -240,14 +243,13 @@ class Stream(GrantHolder):
     def _report(self, now_us: int, last: bool) -> CacheReport | None:
         own = NodeReport(self._asked(now_us), halts=self.halts(REREAD_US if self.children else 0))
         if self._flip_reports:
-            gives_tokens = self._source.gives_tokens and not self._source.has_middleware
-            return self._flip_reports.report(
-                self.grant_state, now_us, own, gives_tokens=gives_tokens, last=last
-            )
+            return self._flip_reports.report(self.grant_state, now_us, own, last=last)
         return CacheReport(node=own) if own.halts or own.asked is not None else None
 
     def _tick(self) -> None:
         """While it cannot send, an idle node piles up no empty batches. It makes one when it can."""
+        if self._flip_reports:  # Or else one review would have all of a long outage to go through.
+            self._flip_reports.review(self.grant_state, self._clock.monotonic_us())
         caught_up, watermark_us = self.link.caught_up, self.spool.progress.watermark_us
         self.cut(heartbeat=caught_up)
         self._owes_heartbeat = not caught_up and self.spool.progress.watermark_us == watermark_us
@@ -396,10 +398,9 @@ class Stream(GrantHolder):
         Any other stays on the roster until its callback has put them back, even after this has returned.
         """
         if at_exit and self._flip_reports:
-            self._flip_reports.note_exit(
-                self.grant_state, self._clock.monotonic_us(), keeps_arms=not self.applies_by_asking
-            )
-            self._tasks[1].cancel()
+            self._flip_reports.note_exit(self.grant_state, self._clock.monotonic_us())
+            if self.flipper:
+                self._tasks[1].cancel()
             self._changed.set()
         if not self._closing:
             self._closing = asyncio.create_task(self._close(timeout_s))
@@ -434,10 +435,17 @@ class Stream(GrantHolder):
         took_s = (self._clock.monotonic_us() - began_us) / SECOND_US
         return timeout_s and max(timeout_s * GOODBYE_SHARE, timeout_s - took_s)
 
+    @property
+    def _keeps_its_arms(self) -> bool:
+        """An exiting cache serves on for a moment after it has left the roster, when nobody doubts it."""
+        reports = self._flip_reports
+        return bool(reports and reports.exit_us and reports.serves_others and not self.flipper)
+
     async def _close(self, timeout_s: float | None) -> bool:
         self._tell_children()
         self._warnings.review(self._pin.asked.copy(), self._clock.monotonic_us())
-        self._learn(self.grant_state._replace(experiments=()))
+        if not self._keeps_its_arms:
+            self._learn(self.grant_state._replace(experiments=()))
         timeout_s = await self._restore_control(timeout_s)
         self.cut(heartbeat=self.grant_state.fix is not None or self._must_vouch, last=True)
         self._pacer.stop()

@@ -68,6 +68,9 @@ def _lives(log: Log) -> Lives:
             own = replace(own, from_us=own.from_us + shift_us, to_us=own.to_us + shift_us)
             lives[batch.stream].append((position, at_us, own))
             silent.discard(batch.stream)
+        elif isinstance(record, Join) and record.must_vouch and not lives[record.stream]:
+            unheard = DriverReport(0, False, True, record.born_us, record.born_us)
+            lives[record.stream].append((position, at_us, unheard))
         elif isinstance(record, Leave) or (isinstance(record, Mark) and record.gone):
             ended, last = {record.stream}, lives[record.stream][-1][2] if lives[record.stream] else None
             if isinstance(record, Mark) and record.by is None and last:
@@ -87,12 +90,15 @@ def _unvouched(
     """Until its first token, after which it turns out that none of this life needed a vouch."""
     spans: list[Span] = []
     until_us: int | None = None
+    is_first = False
     for position, at_us, report in life:
         if position > closed:
             break
         if report is None:
             yield from spans if until_us is None else (*spans, (until_us, at_us))
             spans, until_us = [], None
+        elif isinstance(log.records[position].record, Join):
+            until_us, is_first = report.from_us, True
         elif not report.serves_others:
             spans, until_us = [], None
         else:
@@ -100,7 +106,7 @@ def _unvouched(
             assert isinstance(record, Deliver)
             vouches = () if record.clock_in_doubt else report.vouches
             sure = union((v.from_us, v.to_us) for v in vouches if (v.experiment, v.version, v.arm) == arm)
-            from_us = report.from_us if until_us is None else until_us
+            from_us, is_first = report.from_us if until_us is None or is_first else until_us, False
             until_us = min(report.to_us, at_us, record.watermark_at_most_us or at_us)
             spans += minus(union([(from_us, until_us)]), sure)
             if report.finished:

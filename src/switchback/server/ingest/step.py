@@ -250,7 +250,10 @@ class StepBuilder:
         recalled = None if hello.stream in state.progress or owed.mark == DedupeMark() else owed.mark
         born_us = min(sender.born_us, state.at_us)
         again = self._ledger.greeted.get(hello.stream, 0) >= _TRIES and state.roster.active(hello.stream)
-        self.apply(Join(hello.stream, hello.node, hello.role, born_us, hello.courier, recalled, again))
+        must_vouch = hello.role == "cache" and not (hello.courier or owed.mark.next_seq)
+        self.apply(
+            Join(hello.stream, hello.node, hello.role, born_us, hello.courier, recalled, again, must_vouch)
+        )
         return True
 
     def _deliver(self, sender: Sender, send: Send, owed: _PendingAnswer) -> int | None:
