@@ -17,6 +17,9 @@ The owner took the same id for the same call, though it knew that their measurem
 Calls whose measurements differ are both kept. The agent syncs the spool before it answers, which costs one more sync for each cut. In three alternate runs on a loaded machine, a call took
 8.4, 3.9 and 4.3 ms before, and 6.0, 4.3 and 4.8 ms after. An unsure receipt stands only if its batch is in the spool, now after a reboot too. No real power cut was tried.
 
+A sync that failed was at first only logged, and the call still got 202. Now every call gets 503 until the servers have what that sync should have saved
+(`test_a_call_whose_sync_fails_gets_no_202_until_a_server_has_it`).
+
 **Still open:** a retry that comes after 57,000 other calls of its cluster, to another agent, counts twice. Its seal names it as uncertain.
 
 ## Test

@@ -14,9 +14,14 @@ Any call enrols its client, and no agent knows what another has heard.
 
 ## Fix
 
-None yet. Enrolling only on a second call would miss a crash after the first, and fail on two retries. Agents would have to report their clients' signs of life, for the ledger to judge.
+A signed stamp now says that its agent watches the client that asked for it. A client whose calls all have such stamps is a guest: blocks wait for it, but its silence is no death.
+An agent never says that of its own guest, so two agents cannot each leave a client to the other.
+
+That needs `client` in the evaluation's context, and a call with a measurement. Any other retry elsewhere still enrols its client, and the manual says so.
+
+Enrolling only on a second call would miss a crash after the first, and fail on two retries. Or agents could report their clients' signs of life, for the ledger to judge.
 But names need only be distinct at one agent, so a live `web` on one machine would then excuse a dead one on another. A false death errs towards withholding, and that would not.
 
 ## Test
 
-`test_one_retry_to_another_agent_is_no_death`, which is expected to fail.
+`test_one_retry_to_another_agent_is_no_death` and `test_the_second_agent_tells_of_a_death_that_the_first_may_not`.

@@ -81,12 +81,6 @@ def test_a_restarted_agent_tells_of_the_clients_that_do_not_come_back(tmp_path, 
     assert not third.names
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No agent knows which other one a client calls")
-def test_one_retry_to_another_agent_is_no_death():
-    (other := Clients()).hear("web", 100 * S)
-    assert look_until(other, 100 * S, 200 * S) == []
-
-
 @pytest.mark.parametrize("has_closed", [False, True])
 @simulated
 async def test_an_agent_that_stops_for_good_does_not_vouch_for_a_client_that_may_have_died(

@@ -132,3 +132,14 @@ def test_whichever_write_meets_the_full_disk_the_next_agent_knows_what_was_taken
     assert [name for name in "abc" if heir.post(name) == "duplicate"] == taken
     assert life.on_disk() + heir.on_disk() == Counter("abc")
     assert [Life(tmp_path, 3, boot).post("c")] == ["duplicate"]
+
+
+def test_a_call_whose_sync_fails_gets_no_202_until_a_server_has_it(tmp_path, monkeypatch):
+    life = Life(tmp_path, 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", lambda _: os.close(-1))
+        assert life.post("a") == 503
+    assert [life.post(name) for name in "ab"] == [503, 503]
+    life.stream.on_ack(life.stream.spool.progress.next_seq)
+    assert [life.post(name) for name in "ab"] == ["duplicate", "new"]
+    assert life.on_disk() == {"a": 1, "b": 1}

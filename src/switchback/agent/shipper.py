@@ -50,6 +50,8 @@ class Shipper:
         self._stopping = False
         self._cut_us = 0
         self._synced_file = ""
+        self._unsynced_seq = 0
+        """After a failed sync, no call gets 202 until the servers have every batch before this."""
         self._phase = stream.link.random.random()
 
     async def submit(self, call: str, digest: bytes, found: Sorted, size_bytes: int) -> Receipt:
@@ -61,7 +63,7 @@ class Shipper:
         self._calls.append(_Call(call, digest, found, answer))
         self._wanted.set()
         if (receipt := await asyncio.shield(answer)) is None:
-            raise UnavailableError("The agent's spool or disk is full. Try again.")
+            raise UnavailableError("The agent's spool is full, or its disk is full or failing. Try again.")
         return receipt
 
     def stop(self) -> None:
@@ -112,7 +114,7 @@ class Shipper:
         answers: list[Receipt] = []
         if now and self._stream.has_room:
             seq, receipts = self._stream.spool.progress.next_seq, self._receipts
-            if receipts and calls:
+            if receipts and calls and self._stream.is_stored_before(self._unsynced_seq):
                 asked = [Call(each.id, each.digest, each.found.unstamped, each.found.stale) for each in calls]
                 answers = await asyncio.to_thread(receipts.claim, asked, self._spool_path, seq, now.low_us)
             new = [
@@ -124,7 +126,8 @@ class Shipper:
             watermark_us = now.low_us if last else self._watermark_us(now.low_us)
             if receipts and new:
                 if self._stream.cut_calls(new, seen, watermark_us):
-                    await asyncio.to_thread(self._sync, self._stream.spool.backlog.newest_file)
+                    if not await asyncio.to_thread(self._sync, self._stream.spool.backlog.newest_file):
+                        self._unsynced_seq, answers = self._stream.spool.progress.next_seq, []
                     receipts.settle()
                 else:
                     receipts.void(seq)
@@ -134,7 +137,7 @@ class Shipper:
         for index, call in enumerate(calls):
             call.answer.set_result(answers[index] if answers else None)
 
-    def _sync(self, file: str) -> None:
+    def _sync(self, file: str) -> bool:
         """A file that is gone has been acknowledged. A new one needs its folders too."""
         path = self._spool_path / file
         try:
@@ -144,9 +147,9 @@ class Shipper:
         except FileNotFoundError:
             pass
         except OSError as error:
-            log.warning(
-                "Cannot sync the spool, so a power cut may lose calls that are not yet sent: %s", error
-            )
+            log.warning("Cannot sync the spool, so calls get 503 until a server has what it holds: %s", error)
+            return False
+        return True
 
 
 def _to_spool(call: _Call, now_us: int) -> CallRows:

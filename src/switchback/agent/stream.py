@@ -63,6 +63,9 @@ class AgentStream(GrantHolder):
     def has_room(self) -> bool:
         return self.spool.backlog.room_bytes >= ROOM_NEEDED_BYTES
 
+    def is_stored_before(self, seq: int) -> bool:
+        return self._committed_seq >= seq
+
     def has_committed(self, pending: bytes = b"", members: tuple[str, ...] = ()) -> bool:
         return (self.pending, self._members) == (pending, members) and self._committed_seq > self._pending_seq
 

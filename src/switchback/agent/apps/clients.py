@@ -3,6 +3,9 @@
 HTTP has no lasting connection, so a death cannot be seen. A client that names itself promises to call often
 and to say when it closes. Blocks then wait for it, and if it falls silent, that is a death.
 One that is behind is alive, and blocks wait until it has caught up.
+
+A client is a guest while the stamps of all its calls say that another agent watches it, as a retry's do. Its
+silence is no death here.
 """
 
 from collections import OrderedDict
@@ -24,6 +27,7 @@ MAX_CLIENTS = 10_000
 class _Heard(NamedTuple):
     at_us: int
     listened_us: int
+    is_guest: bool
 
 
 class Clients:
@@ -37,13 +41,15 @@ class Clients:
 
     @property
     def names(self) -> list[str]:
-        return list(self._heard)
+        """Of those that it watches."""
+        return list(filter(self.watches, self._heard))
 
-    def hear(self, name: str, now_us: int) -> None:
-        if not self._heard.pop(name, None) and len(self._heard) >= MAX_CLIENTS:
+    def hear(self, name: str, now_us: int, *, as_guest: bool = False) -> None:
+        if not (last := self._heard.pop(name, None)) and len(self._heard) >= MAX_CLIENTS:
             raise InputError(f"This agent has {MAX_CLIENTS:,} clients. Give one name to each process.")
         self.has_had_any = True
-        self._heard[name] = _Heard(now_us, self._listen_until(now_us))
+        is_guest = as_guest and (last is None or last.is_guest)
+        self._heard[name] = _Heard(now_us, self._listen_until(now_us), is_guest)
         self._caught_up_us.setdefault(name, now_us)
 
     def note_caught_up(self, name: str, now_us: int) -> None:
@@ -58,7 +64,10 @@ class Clients:
     def note_alive(self, name: str, now_us: int) -> None:
         """Only a record call makes a client known."""
         if name in self._heard:
-            self.hear(name, now_us)
+            self.hear(name, now_us, as_guest=True)
+
+    def watches(self, name: str) -> bool:
+        return name in self._heard and not self._heard[name].is_guest
 
     def longest_lag_us(self, now_us: int) -> int:
         silence_us = next((now_us - heard.at_us for heard in self._heard.values()), 0)
@@ -67,12 +76,13 @@ class Clients:
 
     def take_dead(self, now_us: int) -> list[Death]:
         dead, listened_us = [], self._listen_until(now_us)
-        for name, heard in self._heard.items():
+        while self._heard:
+            name, heard = next(iter(self._heard.items()))
             if listened_us - heard.listened_us < SILENCE_US:
                 break
-            dead.append(Death(name, heard.at_us, now_us))
-        for death in dead:
-            self.forget(death.node)
+            self.forget(name)
+            if not heard.is_guest:
+                dead.append(Death(name, heard.at_us, now_us))
         return dead
 
     def _listen_until(self, now_us: int) -> int:

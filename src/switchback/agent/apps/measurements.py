@@ -6,6 +6,7 @@ has kept its stamps for too long, and what it ran is no longer known to be what 
 """
 
 import math
+import re
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
@@ -17,7 +18,7 @@ from zlib import crc32
 import msgspec
 from msgspec import Meta
 
-from switchback.agent.apps.signed_stamps import SignedStamps, Signer
+from switchback.agent.apps.signed_stamps import SignedStamps, Signer, client_number
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.timing import IN_FLIGHT_US, LONGEST_REQUEST_US
@@ -32,6 +33,9 @@ MAX_AGE_US = 3600 * SECOND_US
 """Shorter than receipts are kept, so that a call whose receipt has gone is refused."""
 CLOCK_SLACK_US = SECOND_US
 _ROWS_A_TURN = 100
+_ESCAPE = re.compile(
+    rb"\\(?:\\|ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2}|(ud[89a-f][0-9a-f]{2}))", re.IGNORECASE
+)
 
 _Shape = tuple[tuple[Stamp, ...], tuple[str, ...], Columns]
 Table = dict[_Shape, list[tuple[float, ...]]]
@@ -64,20 +68,34 @@ class Sorted(msgspec.Struct):
     """A checksum of the measurements, which neither their order nor the way they were written changes."""
     is_named: bool = False
     """Its client's death would be seen."""
+    asked: set[str] = set()
+    """The experiments that had been asked for where its requests were evaluated."""
 
 
 _decoder = msgspec.json.Decoder(RecordCall)
 _encode_sorted = msgspec.json.Encoder(order="deterministic").encode
 
 
+def well_formed(body: bytes) -> bytes:
+    """JavaScript and Java can cut a string in the middle of an emoji. The half becomes U+FFFD."""
+    return _ESCAPE.sub(lambda found: rb"\ufffd" if found[1] else found[0], body)
+
+
 def parse(body: bytes) -> RecordCall:
     try:
-        return _decoder.decode(body)
+        return _decoder.decode(well_formed(body))
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(
             f'{str(error)[:300]}. Send {{"id": "<unique>", "measurements": [{{"stamp": "<from the flag\'s '
             'metadata>", "time_ms": <when it finished>, "metrics": {"latency_ms": 1.5}}]}.'
         ) from error
+
+
+def is_watched_already(call: RecordCall, signer: Signer) -> bool:
+    """Whether the agent that gave out the call's last stamp would tell of its client's death."""
+    stamp = next((each.stamp for each in reversed(call.measurements) if each.stamp), ())
+    signed = _merge([stamp] if isinstance(stamp, str) else stamp, signer)
+    return bool(signed and call.client and signed.watched == client_number(call.client))
 
 
 def sort_out(call: RecordCall, signer: Signer, now_us: int, wall_us: int, into: Sorted) -> Iterator[None]:
@@ -100,6 +118,7 @@ def sort_out(call: RecordCall, signer: Signer, now_us: int, wall_us: int, into: 
             into.unstamped += 1
         elif -CLOCK_SLACK_US <= time_us - signed.issued_us <= LONGEST_REQUEST_US:
             stamps, time_us = signed.stamps, max(time_us, signed.issued_us)
+            into.asked |= signed.asked
         else:
             stamps = mixed_unless((), signed.stamps)
             into.stale += 1
@@ -137,4 +156,5 @@ def _merge(texts: Iterable[str | None], signer: Signer) -> SignedStamps | None:
     stamps = first.stamps
     for signed in all_signed:
         stamps = mixed_unless(signed.stamps if signed else (), stamps)
-    return SignedStamps(stamps, first.issued_us)
+    asked = {name for signed in all_signed if signed for name in signed.asked}
+    return first._replace(stamps=stamps, asked=asked)

@@ -8,8 +8,15 @@ import msgspec
 from aiohttp import web
 from blake3 import blake3
 
-from switchback.agent.apps.measurements import RecordCall, Sorted, parse, sort_out
-from switchback.agent.apps.signed_stamps import SignedStamps, Signer
+from switchback.agent.apps.measurements import (
+    RecordCall,
+    Sorted,
+    is_watched_already,
+    parse,
+    sort_out,
+    well_formed,
+)
+from switchback.agent.apps.signed_stamps import SignedStamps, Signer, client_number
 from switchback.agent.http_errors import MAX_BODY_BYTES, answer, failure
 from switchback.agent.shipper import Shipper
 from switchback.agent.stream import AgentStream
@@ -63,6 +70,14 @@ class _Moment:
     def keys(self) -> list[str]:
         return [key for name, own in self.settings.items() for key in (name, *(f"{name}.{s}" for s in own))]
 
+    def experiments_of(self, key: str) -> list[str]:
+        """Those that have this flag."""
+        return [
+            name
+            for name, own in self.settings.items()
+            if key == name or (key.startswith(f"{name}.") and key[len(name) + 1 :] in own)
+        ]
+
     def answer(self, key: str, signed: str) -> Flag | None:
         if (flag := find_flag(key, self.stamps, self.settings.get)) is None:
             return None
@@ -115,29 +130,31 @@ class Port:
         return grant is not None
 
     async def _evaluate(self, request: web.Request, key: str | None) -> web.Response:
+        body = well_formed(await read_body(request, MAX_BODY_BYTES))
         try:
-            asked = msgspec.json.decode(await read_body(request, MAX_BODY_BYTES) or b"{}", type=Evaluation)
+            asked = msgspec.json.decode(body or b"{}", type=Evaluation)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             code = "INVALID_CONTEXT" if isinstance(error, msgspec.ValidationError) else "PARSE_ERROR"
             return failure(400, f'{error}. Send {{"context": {{}}}}.', code, key)
         grant_state, now_us = self._stream.grant_state, self._clock.monotonic_us()
+        watched = 0
         if asked.context and "client" in asked.context:
             with contextlib.suppress(ValueError):  # The app may use that attribute for something else.
-                self._shipper.clients.note_alive(
-                    msgspec.json.decode(asked.context["client"], type=str), now_us
-                )
+                client = msgspec.json.decode(asked.context["client"], type=str)
+                self._shipper.clients.note_alive(client, now_us)
+                watched = client_number(client) if self._shipper.clients.watches(client) else 0
         if not (self._follow_key() and grant_state.fix):
             return failure(503, _NOT_READY, key=key)
         if self._moment.grant_state is not grant_state or now_us >= self._moment.until_us:
             self._moment = _Moment(grant_state, now_us)
         moment = self._moment
-        signed = self._signer.sign(SignedStamps(moment.stamps, grant_state.fix.at(now_us).middle_us))
+        self._asks.names.update(moment.settings if key is None else moment.experiments_of(key))
+        issued_us = grant_state.fix.at(now_us).middle_us
+        signed = self._signer.sign(SignedStamps(moment.stamps, issued_us, self._asks.names, watched))
         if key is None:
-            self._asks.names.update(moment.settings)
             flags = [flag for each in moment.keys() if (flag := moment.answer(each, signed))]  # noqa: SIM118
             return answer(200, Flags(flags, {"stamp": signed}))
         if flag := moment.answer(key, signed):
-            self._asks.names.update(name for name in moment.settings if f"{key}.".startswith(f"{name}."))
             return answer(200, flag)
         why = f"No current experiment of {self._stream.link.cluster} has this name or setting."
         return failure(404, why, "FLAG_NOT_FOUND", key)
@@ -148,7 +165,7 @@ class Port:
         if not call.client:
             return await self._spool(call, body)
         clients, due_ms = self._shipper.clients, (self._clock.wall_us() - RECORD_WINDOW_US) / 1000
-        clients.hear(call.client, self._clock.monotonic_us())
+        clients.hear(call.client, self._clock.monotonic_us(), as_guest=self._is_guest(call))
         try:
             response = (
                 await self._spool(call, body) if call.measurements else answer(202, Recorded(0, 0, 0, False))
@@ -160,12 +177,20 @@ class Port:
             clients.note_caught_up(call.client, self._clock.monotonic_us())
         return response
 
+    def _is_guest(self, call: RecordCall) -> bool:
+        return (
+            any(each.stamp for each in call.measurements)
+            and self._follow_key()
+            and is_watched_already(call, self._signer)
+        )
+
     async def _spool(self, call: RecordCall, body: bytes) -> web.Response:
         if not self._follow_key() or (now := self._stream.now()) is None:
             raise UnavailableError("The agent has not reached a Switchback server yet. Try again.")
         found = Sorted()
         for _ in sort_out(call, self._signer, now.middle_us, self._clock.wall_us(), found):
             await asyncio.sleep(0)
+        self._asks.names |= found.asked
         outcome, unstamped, stale = await self._shipper.submit(
             call.id, blake3(body).digest(16), found, len(body)
         )

@@ -4,27 +4,49 @@ The text holds the stamps and the time at which they were handed out, under a ke
 short, edited, made up or issued for another cluster therefore confirms nothing. The key comes with the grant,
 and is the same for all the cluster's agents, so a call may be retried to any of them. Servers of 0.4.0 give
 none, and the key is then made of the agent's token.
+
+So the text also tells the agent that records a request what the one that evaluated it knew.
 """
 
 import base64
 import hmac
+from collections.abc import Set
 from functools import lru_cache
 from typing import NamedTuple
+from zlib import crc32
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import astuple
 
 from switchback.wire.stamp import Stamp
 
 _FORMAT = b"\1"
 _TAG_BYTES = 12
 _TIME_BYTES = 7
-_decode_stamps = lru_cache(maxsize=256)(msgspec.msgpack.Decoder(tuple[Stamp, ...]).decode)
 
 
 class SignedStamps(NamedTuple):
     stamps: tuple[Stamp, ...]
     issued_us: int
+    asked: Set[str] = frozenset()
+    """The experiments that its agent's clients had asked for. Only those with a stamp are carried."""
+    watched: int = 0
+    """The `client_number` of the client that it was given to, if that agent would tell of its death."""
+
+
+class _Carried(Stamp, frozen=True):
+    """An agent of 0.6.0 reads this as a plain stamp."""
+
+    is_asked: bool = False
+    watched: int = 0
+
+
+_decoder = msgspec.msgpack.Decoder(tuple[_Carried, ...])
+
+
+def client_number(name: str) -> int:
+    return crc32(name.encode()) or 1
 
 
 def signing_key(cluster: str, node_token: str) -> bytes:
@@ -45,7 +67,10 @@ class Signer:
             self._secret, self._keys = secret, [key, self._keys[0], self._own_key]
 
     def sign(self, signed: SignedStamps) -> str:
-        body = _FORMAT + signed.issued_us.to_bytes(_TIME_BYTES) + msgspec.msgpack.encode(signed.stamps)
+        carried = [
+            (*astuple(each), each.experiment in signed.asked, signed.watched) for each in signed.stamps
+        ]
+        body = _FORMAT + signed.issued_us.to_bytes(_TIME_BYTES) + msgspec.msgpack.encode(carried)
         return base64.urlsafe_b64encode(body + _tag(body, self._keys[0])).decode()
 
     def check(self, text: str) -> SignedStamps | None:
@@ -57,9 +82,18 @@ class Signer:
         is_signed = any(hmac.compare_digest(tag, _tag(body, key)) for key in self._keys)
         if not (body.startswith(_FORMAT) and is_signed):
             return None
-        return SignedStamps(
-            _decode_stamps(body[1 + _TIME_BYTES :]), int.from_bytes(body[1 : 1 + _TIME_BYTES])
-        )
+        stamps, asked, watched = _read(body[1 + _TIME_BYTES :])
+        return SignedStamps(stamps, int.from_bytes(body[1 : 1 + _TIME_BYTES]), asked, watched)
+
+
+@lru_cache(maxsize=256)
+def _read(data: bytes) -> tuple[tuple[Stamp, ...], frozenset[str], int]:
+    carried = _decoder.decode(data)
+    stamps = tuple(
+        Stamp(each.experiment, each.version, each.block, each.arm, each.status) for each in carried
+    )
+    asked = frozenset(each.experiment for each in carried if each.is_asked)
+    return stamps, asked, carried[0].watched if carried else 0
 
 
 def _tag(body: bytes, key: bytes) -> bytes:
