@@ -18,7 +18,8 @@ Once the handler first waits, a task reads ahead of it, by at most 1 MiB, and ha
 A look without waiting, at the response's start, would be cheaper, but needs a server whose `receive` answers at once and can be cancelled without loss. It was not tried.
 
 The first version read ahead anywhere. A model tester of the fix put the middleware beneath one that reads the body afterwards, and requests failed or hung. So it now does so only where
-a known server calls it directly. **Still open:** beneath another layer a hang-up goes unseen, as before. `test_a_hang_up_is_seen_beneath_another_layer` is expected to fail.
+a known server calls it, directly or through those of Starlette's layers that never read (`test_a_hang_up_is_seen_under_add_middleware`). FastAPI's own class is on that list, and was not run.
+**Still open:** beneath any other layer a hang-up goes unseen, as before. `test_a_hang_up_is_seen_beneath_another_layer` is expected to fail.
 
 | CPU for a request, in µs, in three alternate runs on a loaded machine | Before | After |
 |---|---|---|

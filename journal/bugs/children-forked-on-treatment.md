@@ -14,4 +14,7 @@ whose next `GET` got the wrong reply.
 Excusing such a child would let `halt` succeed over a pool that reads the setting. Running its copy of the loop would run the parent's requests twice. A callback that waits
 for one of the parent's threads cannot finish in a child either. That child really is on treatment, so `halt` names it.
 
+Only the app knows whether its pool reads the setting, and it can say so: its `on_flip` returns at once in a child. The manual now gives that line. Giving the callback's thread
+a table of descriptors without the inherited sockets was considered too. Whatever the callback then opened would be unknown to the app's other threads.
+
 **Tests.** `test_an_idle_child_s_excuse_ends_before_its_first_request_can_crash_it` and `test_a_child_leaves_treatment_though_on_flip_hands_over_to_its_parent_s_loop`, an expected failure.

@@ -22,8 +22,16 @@ The cost is a thread in each such child, a stream if it outlives the block, and 
 A model tester of the fix found that `close`, in the child or in its parent, cleared what was owed. Each now waits for control. The tester also found that killing such a helper
 was a death only if it had been born on treatment. Its stream now tells of none until the node is used (`test_a_child_that_only_left_its_inherited_treatment_is_no_death`).
 
-**Still open:** nobody speaks for a frozen child whose parent has ended, or for one that `on_flip` itself forks, whose callback would fork another.
+A child that `on_flip` itself forks cannot follow, since its callback would fork another. It is taken to have the settings of that call. So if that was for treatment, it keeps the pipe
+until it ends, closes the node or uses it. A pool that is replaced at each flip holds up no halt. One that is only resized does, unless its workers close the node.
+
+**Still open:** nobody speaks for such a child, or for a frozen one, once its parent has ended. A frozen one serves nothing, and follows as soon as it wakes. Two designs were ruled out on paper:
+
+| Design | Why not |
+|---|---|
+| An exiting parent's last report keeps the duty. | A container's other processes are killed just after its first has ended. So each deploy on treatment would leave a debt that only an operator can clear. A killed parent reports nothing. |
+| Children lock their parent's spool, and nobody closes its stream meanwhile. | In the same deploy the spool goes with the container, so the stream falls silent and holds up its blocks. |
 
 ## Test
 
-`test_a_parent_gives_no_receipt_while_an_idle_child_may_hold_treatment`. `test_somebody_owes_control_for_every_child_on_treatment` is expected to fail.
+`test_a_parent_gives_no_receipt_while_an_idle_child_may_hold_treatment`. `test_a_parent_owes_control_only_while_a_child_that_on_flip_forked_may_serve_treatment`. `test_somebody_owes_control_for_every_child_on_treatment` is expected to fail.

@@ -1,4 +1,4 @@
-# A cache's child that runs a slow `preexec_fn` counts as a death (open)
+# A cache's child that runs a slow `preexec_fn` counts as a death
 
 **Found by** a model tester of the clients.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A cache's child starts a stream as its parent moves on. `subprocess` then calls `exec` from C, which leaves the spool as a kill would.
 
-**Fix.** None yet. A cache's child may serve without ever using the node, so to excuse it would hide real deaths.
+**Fix.** A child whose stack shows that `subprocess` forked it is bound to run a program, so it starts no thread and follows no flip. Excusing every cache's child would hide real deaths.
+A `preexec_fn` under uvloop is not recognised. A cache with no `on_flip` no longer gives its children a thread at all.
 
-**Test.** `test_a_cache_s_child_that_runs_a_program_after_a_slow_preexec_fn_is_no_death`, which is expected to fail.
+**Test.** `test_a_cache_s_child_that_runs_a_program_after_a_slow_preexec_fn_is_no_death`.

@@ -6,6 +6,6 @@
 
 **Cause.** `Node._leave_witness` opens a stream to see how the process ends. It stays beside the next node, and has its own wait at exit.
 
-**Fix.** None yet. The next node of its cluster could close it.
+**Fix.** `connect` excuses the witness of its cluster at once, and closes it in the background. And a witness that has never been answered counts the time for which it has been calling against its wait at exit.
 
-**Test.** `test_a_process_that_connects_again_after_an_exception_has_one_stream_to_die_with`, an expected failure. The slow ending has none.
+**Tests.** `tests/node/test_witness.py`.

@@ -15,9 +15,13 @@ import pytest
 import requests
 from opentelemetry import baggage, context, propagate
 from opentelemetry.instrumentation.requests import RequestsInstrumentor
+from starlette.applications import Starlette
 from starlette.background import BackgroundTask
 from starlette.middleware.base import BaseHTTPMiddleware
-from starlette.responses import StreamingResponse
+from starlette.middleware.cors import CORSMiddleware
+from starlette.middleware.gzip import GZipMiddleware
+from starlette.responses import PlainTextResponse, StreamingResponse
+from starlette.routing import Route
 
 from switchback.agent.middleware import AsgiMiddleware, WsgiMiddleware, current
 from switchback.node.integrations.baggage import FRESH_US, MAX_BYTES, MAX_MEMBERS, StampCarrier
@@ -134,6 +138,23 @@ async def test_a_hang_up_is_seen_though_the_handler_never_listens(node, leaves, 
 @simulated
 async def test_an_outer_layer_can_read_the_body_that_the_app_did_not(node):
     assert await serve(lambda *_: asyncio.sleep(1), node, [REQUEST], caller="starlette") == [REQUEST]
+
+
+@pytest.mark.parametrize("outer", [[], [CORSMiddleware, GZipMiddleware]])
+@simulated
+async def test_a_hang_up_is_seen_under_add_middleware(node, outer):
+    async def slow(_):
+        await asyncio.sleep(1)
+        return PlainTextResponse("late")
+
+    app, incoming = Starlette(routes=[Route("/", slow)]), iter([REQUEST, DISCONNECT])
+    app.add_middleware(AsgiMiddleware, node=node)
+    for layer in outer:
+        app.add_middleware(layer)
+    exec("async def call(app, *arguments): await app(*arguments)", module := {"__name__": "uvicorn.server"})
+    scope = {"type": "http", "method": "GET", "path": "/", "headers": []}
+    await module["call"](app, scope, lambda: asyncio.sleep(0, next(incoming)), lambda _: asyncio.sleep(0))
+    assert node.rows[0]["abandoned"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A message that is read cannot be put back")

@@ -152,3 +152,15 @@ assert node.wait_ready(90)
 os.wait()
 """
     assert (run(program).stdout, len(platform.streams)) == ("treatment ", 1)
+
+
+def test_a_cache_s_child_that_runs_a_program_after_a_slow_preexec_fn_is_no_death(platform):
+    program = """
+def outlast_the_block():
+    node._parent_watch._changes -= 1
+    time.sleep(5 * LOOK_S)
+    print(held, len(os.listdir("/proc/self/task")), flush=True)
+subprocess.run("true", preexec_fn=outlast_the_block)
+"""
+    assert run(CACHE + program).stdout == "['treatment'] 1\n"
+    assert (len(platform.streams), deaths(platform)) == (1, [])

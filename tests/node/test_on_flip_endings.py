@@ -377,6 +377,35 @@ def test_a_parent_stays_open_for_a_frozen_child(platform):
     run(PRINT + CONNECT + FROZEN_CHILD + program)
 
 
+POOL = """
+workers = {}
+def apply(arm):
+    if REPLACES and "treatment" in workers:
+        os.kill(workers.pop("treatment"), signal.SIGKILL)
+    workers[arm] = os.fork()
+    if not workers[arm]:
+        OPTS_OUT and node.close()
+        time.sleep(900)
+"""
+
+
+@pytest.mark.parametrize(("replaces", "opts_out"), [(False, False), (True, False), (False, True)])
+def test_a_parent_owes_control_only_while_a_child_that_on_flip_forked_may_serve_treatment(
+    platform, replaces, opts_out
+):
+    platform.block_us = 3600 * SECOND_US
+    program = """
+print(node.close(90 if REPLACES or OPTS_OUT else 1))
+while "control" not in workers:
+    time.sleep(0.01)
+for pid in workers.values():
+    os.kill(pid, signal.SIGKILL)
+assert node.close(90)
+"""
+    result = run(f"REPLACES, OPTS_OUT = {replaces}, {opts_out}" + POOL + CONNECT + program)
+    assert result.stdout == f"{replaces or opts_out}\n"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Such a child has nobody to speak for it")
 @pytest.mark.parametrize("how", ["its parent ends", "on_flip forks it"])
 def test_somebody_owes_control_for_every_child_on_treatment(platform, how):

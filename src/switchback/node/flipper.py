@@ -94,6 +94,10 @@ class Flipper:
         """For each experiment whose settings may be on anything else, its control."""
         return {name: flip.control for name, flip in self._flips.items() if not flip.holds(flip.control)}
 
+    def pending_once_called(self) -> dict[str, Choice]:
+        """The same for a child that the callback forks, which has the settings of that call."""
+        return {name: flip.control for name, flip in self._flips.items() if flip.called != flip.control}
+
     def inherit(self, pending_controls: Mapping[str, Choice]) -> None:
         """For a process that has its settings from a parent, or from an earlier stream."""
         if pending_controls:

@@ -41,6 +41,8 @@ class PendingChildren:
 
     def expect(self, pending_controls: Mapping[str, Choice]) -> None:
         """Before a fork, while the loop stands still."""
+        if pending_controls != next(reversed(self._controls.values()), None):
+            untie(self._ties)
         if pending_controls and not self._ties:
             reading, writing = os.pipe()
             self._ties.append(Tie(writing, os.fstat(writing)))

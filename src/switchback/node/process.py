@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import contextvars
 import os
+import sys
 import time
+import traceback
 from collections.abc import Callable, Hashable
 from pathlib import Path
 from typing import Protocol
@@ -165,6 +167,14 @@ class NodeProcess:
         if self._runtime and self.nodes:
             with contextlib.suppress(TimeoutError):
                 self._runtime.run(self._close_nodes(handlers_follow), EXIT_TIMEOUT_S + 1)
+
+
+def is_bound_to_exec() -> bool:
+    """For a new child: whether `subprocess` forked it, to call a `preexec_fn` and then run a program."""
+    return any(
+        (frame.f_globals.get("__name__"), frame.f_code.co_name) == ("subprocess", "_execute_child")
+        for frame, _ in traceback.walk_stack(sys._getframe())
+    )
 
 
 def is_forked_worker() -> bool:

@@ -23,7 +23,7 @@ from switchback.node.exit_status import is_death, is_unwinding
 from switchback.node.exits import EXIT_TIMEOUT_S
 from switchback.node.parent_watch import LOOK_S, ParentWatch
 from switchback.node.pending_children import Tie, untie
-from switchback.node.process import is_forked_worker, process
+from switchback.node.process import is_bound_to_exec, is_forked_worker, process
 from switchback.node.request import RequestSource, StampSet
 from switchback.node.running import NodeOptions, RunningStream
 from switchback.node.runtime import OnFlip
@@ -97,6 +97,7 @@ def connect(
         cluster, config, name, role, spool_root(spool_dir), spool_bytes, float32, on_flip, clock, read_token
     )
     node = Node(options, labels)
+    node._relieve_witnesses()
     if first and is_forked_worker():  # It may serve only a few requests, and has no parent's node to ask.
         node._run(lambda running: running.stream.wait_first_answer(FIRST_GRANT_WAIT_S), FIRST_GRANT_WAIT_S)
     return node
@@ -120,6 +121,7 @@ class Node(RequestSource):
         """Set in a child that has no stream yet, and whose parent answers for its settings: a cache's
         child, or one that was born on treatment."""
         self._death_told_pid = 0
+        self._is_witness = False
         self._successor: Node | None = None
         """It stores what is recorded after the process's exit has closed this node. It hands out no arm."""
         letting_go.holders.add(self)
@@ -160,7 +162,7 @@ class Node(RequestSource):
 
     def _expect_children(self) -> None:
         if self._running and self._running.runtime:
-            self._running.stream.expect_children()
+            self._running.stream.expect_children(in_callback=self._running.is_in_callback)
 
     def _disown(self) -> None:
         running, child = self._running, self._child
@@ -179,14 +181,15 @@ class Node(RequestSource):
         self._follow(self._first_pin)
         if running and self._options.on_flip:
             self._parent_watch = running.stream.parent_watch
-            self._ties += running.stream.pending_children.disown()
             # A child that the callback forks does not follow, or else its own callback would fork another.
             if (self._serves_to_the_end or self._pending_controls) and not running.is_in_callback:
                 self._vouched_until_us = self._options.clock.monotonic_us()
             else:
                 untie(self._ties)
+            self._ties += running.stream.pending_children.disown()
         if self._vouched_until_us:
             process.nodes.add(self)
+        if self._vouched_until_us and not is_bound_to_exec():
             with contextlib.suppress(RuntimeError):  # With no thread, it starts at its first use.
                 _thread.start_new_thread(self._watch_parent, ())  # `Thread.start` would wait for it.
 
@@ -344,11 +347,11 @@ class Node(RequestSource):
 
     def _begin_closing(self) -> bool:
         """False if nothing is open. A child that has not used the node needs a stream only to leave
-        treatment, and a cache's child says by closing that it serves nobody."""
+        treatment. A cache's child, or the callback's, says by closing that it serves nobody."""
         process.notice_fork()
         if self._vouched_until_us and not self._serves_to_the_end:
             self._here(is_unused=True)
-        elif self._vouched_until_us:
+        elif not self._running:
             with process.lock:
                 self._vouched_until_us = None
                 untie(self._ties)
@@ -361,14 +364,20 @@ class Node(RequestSource):
         """A process that fails may end cleanly, or linger until it is killed. A stream stays to see which."""
         with process.lock:
             is_used = not self._running or (self._running.open and not self._running.stream.is_unused)
-            if is_used and self._is_last and not (process.is_ending or is_death()):
-                Node(self._options.serving_nobody())
+            if is_used and not (self._neighbours() or process.is_ending or is_death()):
+                Node(self._options.serving_nobody())._is_witness = True
 
-    @property
-    def _is_last(self) -> bool:
-        """Of this process's open nodes of its cluster."""
+    def _relieve_witnesses(self) -> None:
+        """This node's stream will show how the process ends."""
+        for each in self._neighbours():
+            if each._is_witness and (running := each._running) and running.runtime:
+                running.stream.note_unused()
+                asyncio.run_coroutine_threadsafe(each._close_stream(EXIT_TIMEOUT_S), running.runtime.loop)
+
+    def _neighbours(self) -> list["Node"]:
+        """This process's other open nodes of its cluster."""
         others = (each for each in list(process.nodes) if isinstance(each, Node) and each is not self)
-        return not any(each._is_open and each._cluster_key == self._cluster_key for each in others)
+        return [each for each in others if each._is_open and each._cluster_key == self._cluster_key]
 
     def _sent_all(self) -> bool:
         return not (self._running and self._running.stream.spool.backlog.entries)
@@ -394,12 +403,14 @@ class Node(RequestSource):
             if self._death_told_pid != os.getpid():
                 self._death_told_pid = os.getpid()
                 running.stream.note_crash()
-        elif self._is_last:
+        elif not self._neighbours():
             process.reopeners[self._cluster_key] = partial(Node, self._options.serving_nobody())
 
     @property
     def _is_open(self) -> bool:
-        return bool(self._running and self._running.open)
+        return bool(
+            self._running and self._running.open and not (self._is_witness and self._running.stream.is_unused)
+        )
 
     async def _close_stream(self, timeout_s: float | None, *, at_exit: bool = False) -> bool:
         running, child = self._running, self._child
@@ -409,6 +420,9 @@ class Node(RequestSource):
             self._answer_for_death(running)
         if process.is_ending:
             running.stream.recorder.successor = self._successor_sink
+        if self._is_witness and timeout_s and not running.stream.informed:  # It has been calling all along.
+            called_us = self._options.clock.monotonic_us() - running.stream.spool.origin.born_us
+            timeout_s = max(0, timeout_s - called_us / SECOND_US)
         closing = [running.close(timeout_s, at_exit=at_exit)]
         if child:
             child.left = True

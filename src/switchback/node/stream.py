@@ -119,12 +119,14 @@ class Stream(GrantHolder):
     def _must_vouch(self) -> bool:
         return self.spool.origin.role == "cache"
 
-    def expect_children(self) -> None:
+    def expect_children(self, *, in_callback: bool = False) -> None:
         """Call this before a fork, while the loop stands still. What `on_flip` applied holds for no child."""
         if self.flipper and not self._closing:
             with contextlib.suppress(OSError):
                 self.parent_watch = self.parent_watch or ParentWatch()
-                self.pending_children.expect(self.flipper.pending_controls())
+                self.pending_children.expect(
+                    self.flipper.pending_once_called() if in_callback else self.flipper.pending_controls()
+                )
         if self.flipper or self.children or self._closing:
             return
         with contextlib.suppress(OSError):  # Then each child starts a stream of its own.

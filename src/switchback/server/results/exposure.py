@@ -98,7 +98,7 @@ def _of_node(cluster: str, owing: Unconfirmed) -> Exposure:
     if owing.ended_us:
         why = f"ended without restoring control. Put what it drove on control by hand, and run `{mark}`."
     elif owing.connected:
-        why = "has not confirmed control."
+        why = "has not confirmed control, for itself or for a child that it forked."
     else:
         why = (
             "is not connected. It follows the schedule until its lease ends. If it is dead, put any setting "
