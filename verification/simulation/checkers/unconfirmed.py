@@ -59,6 +59,7 @@ def _lives(log: Log) -> Lives:
     """Silence ends no life. An operator ends a silent one by its name."""
     reports = {position: batch for position, batch, _ in log.batches if batch.cache and batch.cache.driver}
     names = {each.record.stream: each.record.node for each in log.records if isinstance(each.record, Join)}
+    wordless = {at: batch.stream for at, batch, _ in log.batches if batch.watermark_us and at not in reports}
     lives: Lives = defaultdict(list)
     silent = set[str]()
     for position, (record, at_us, _) in enumerate(log.records):
@@ -68,9 +69,11 @@ def _lives(log: Log) -> Lives:
             own = replace(own, from_us=own.from_us + shift_us, to_us=own.to_us + shift_us)
             lives[batch.stream].append((position, at_us, own))
             silent.discard(batch.stream)
-        elif isinstance(record, Join) and record.must_vouch and not lives[record.stream]:
+        elif isinstance(record, Join) and record.must_vouch:
             unheard = DriverReport(0, False, True, record.born_us, record.born_us)
             lives[record.stream].append((position, at_us, unheard))
+        elif (life := lives.get(wordless.get(position, ""))) and _is_unheard(log, life):
+            life.append((position, at_us, DriverReport(0, False, False, at_us, at_us)))
         elif isinstance(record, Leave) or (isinstance(record, Mark) and record.gone):
             ended, last = {record.stream}, lives[record.stream][-1][2] if lives[record.stream] else None
             if isinstance(record, Mark) and record.by is None and last:
@@ -82,6 +85,11 @@ def _lives(log: Log) -> Lives:
             for stream in ended:
                 lives[stream].append((position, at_us, None))
     return lives
+
+
+def _is_unheard(log: Log, life: list[tuple[int, int, DriverReport | None]]) -> bool:
+    """A cache that has only registered. If it goes on with no report, it is one that makes none."""
+    return isinstance(log.records[life[-1][0]].record, Join)
 
 
 def _unvouched(
