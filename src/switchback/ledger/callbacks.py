@@ -69,7 +69,9 @@ class Callbacks(msgspec.Struct, array_like=True):
     """By stream."""
 
     def expect(self, stream: str, node: str, born_us: int) -> None:
-        self.live.setdefault(stream, Callback(node, born_us, serves_others=True, has_reported=False))
+        """A Hello that was held up on its way gives too late a birth."""
+        own = self.live.setdefault(stream, Callback(node, born_us, serves_others=True, has_reported=False))
+        own.until_us = min(own.until_us, born_us)
 
     def stop_expecting(self, stream: str) -> None:
         """Its first report says from when it served. A cache of 0.6.0 with no `on_flip` makes none."""

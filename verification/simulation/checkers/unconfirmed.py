@@ -106,7 +106,7 @@ def _unvouched(
             yield from spans if until_us is None else (*spans, (until_us, at_us))
             spans, until_us = [], None
         elif isinstance(log.records[position].record, Join):
-            until_us, is_first = report.from_us, True
+            until_us, is_first = min(report.from_us, until_us or report.from_us), True
         elif not report.serves_others:
             spans, until_us = [], None
         else:
