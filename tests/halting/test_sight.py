@@ -257,13 +257,19 @@ async def test_a_new_owner_withholds_treatment_on_the_watchs_own_count_of_restar
     assert not watched.withheld
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it grants before the watch has told it")
+@pytest.mark.parametrize(("restarting_s", "withheld"), [(200, True), (100, False)])
 @simulated
-async def test_a_restarted_owner_serves_no_treatment_while_the_watch_keeps_starting_afresh():
+async def test_a_restarted_owner_serves_no_treatment_while_the_watch_keeps_starting_afresh(
+    restarting_s, withheld
+):
     watched = await Watched.start()
-    store, now_us = watched.core.catalog._meta, watched.core.time.now().low_us
-    for ago_s in range(200, -1, -10):
+    store, now_us = watched.core.owned.meta, watched.core.time.now().low_us
+    for ago_s in range(restarting_s, -1, -10):
         watched._process.start(Restarts(store).keep(0, now_us - ago_s * S))
         await watched.run(1, None)
-    await watched.run(3, None)
-    assert watched.withheld
+    watched._process.run(watched.core.owned.close_all)
+    node = await RawClient.connect(watched.world, watched.machine.address)
+    node.hello()
+    while not isinstance(first := await node.next(), Grant):
+        pass
+    assert (first.experiments[0].expires_us == 0) == withheld

@@ -262,18 +262,6 @@ def test_one_healthy_report_does_not_end_a_suspension_that_a_watch_has_taken_ove
     assert [one.until_us for one in history.suspensions] == [None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each new watch counts the calm from nothing")
-def test_a_suspension_lifts_in_time_though_the_watch_keeps_starting_afresh():
-    run = live(LIMITED, incident(600, 630, 0.5), 630)
-    history, calm = run.history, np.array([5.0, 500, 500])[:, None, None]
-    for second in range(635, 900, 5):
-        if second % 10 == 5:
-            suspender = Suspender(history.versions[0], T0 + second * S)
-        reading = np.repeat(calm, len(suspender.signals), axis=2)
-        history = replace(history, suspensions=suspender.look(history, reading, T0 + second * S).suspensions)
-    assert history.suspensions[0].until_us
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for an unrelated change")
 def test_harm_that_outlasts_six_suspended_hours_does_not_get_its_treatment_back():
     run = live(PLAIN, incident(600, DAY_S, 0.5), 7 * 3600)

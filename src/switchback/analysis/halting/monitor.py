@@ -215,6 +215,20 @@ class Monitor:
         self._accepted_s[cells], self._tested_s[cells] = accepted_s[cells], tested_s[cells]
         self.bars.restore(levels[5:])
 
+    def scores(self) -> Floats:
+        """How far each spell has come, by part, cluster and signal.
+
+        Traffic counts only once it is bad, since a watch that sees only moments misses whole reports.
+        """
+        return np.array(
+            [self.bad, self._score_s * (self.bad | ~self.bars.traffic), self.began_s, self.last_bad_s]
+        )
+
+    def restore_scores(self, scores: Floats) -> None:
+        """From `scores`, with NaN for a cell that is new."""
+        known = ~np.isnan(scores[0])
+        self.bad[known], self._score_s[known], self.began_s[known], self.last_bad_s[known] = scores[:, known]
+
     def assume_bad(self, row: int, column: int, began_s: float) -> None:
         self.bad[row, column], self._score_s[row, column] = True, self._full_s[row, column]
         self.began_s[row, column], self.last_bad_s[row, column] = began_s, self._looked_s

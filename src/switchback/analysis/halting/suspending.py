@@ -89,6 +89,11 @@ class Suspender:
         """After an edit that `follow` could not."""
         self.monitor.take_over(old.monitor, Cells(old._experiment, self._experiment))
 
+    def carry_on(self, scores: Floats, at_us: int) -> None:
+        """From another watch's `Monitor.scores` at that time."""
+        self.monitor.restore_scores(scores)
+        self._latest_us = at_us
+
     def look(
         self, history: History, reading: Floats, now_us: int, neighbours: Sequence[History] = ()
     ) -> Decision:

@@ -110,6 +110,13 @@ class HarmWatch:
             async with _contained(name):
                 with _noting_failure(watched, "look", now_us):
                     await self._decide(name, watched.suspender, growth, now_us)
+        if self._may_die_young(now_us) and self._core.is_senior:
+            await asyncio.gather(
+                *(one.store_scores(self._usual, name, now_us) for name, one in self._watched.items())
+            )
+
+    def _may_die_young(self, now_us: int) -> bool:
+        return self._restarts.may_die_young((now_us - self._began_us) / SECOND_US)
 
     async def _keep_restarts(self, now_us: int) -> None:
         if abs(now_us - self._looked_us) <= _STALE_US:
@@ -203,6 +210,8 @@ class HarmWatch:
         async with _contained(name):
             with _noting_failure(watched, "seals", now_us):
                 news = await watched.read(self._reader, self._usual, self._core.catalog.history(name), now_us)
+                if not self._may_die_young(now_us):
+                    await watched.store_if_due(self._usual, name, now_us)
                 if news and (trip := await asyncio.to_thread(watched.recent.trip, now_us)):
                     self._halt(name, trip, now_us)
 

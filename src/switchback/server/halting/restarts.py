@@ -1,8 +1,10 @@
 """For how long no harm watch has lasted long enough to find harm.
 
 Each owner counts that too, but forgets it when its own server restarts. So each watch leaves the count to the
-next: as it begins, and as it reaches each age.
+next, and to each new owner: as it begins, and as it reaches each age.
 """
+
+from collections.abc import Mapping
 
 import msgspec
 
@@ -29,6 +31,11 @@ class Restarts:
         self._meta = meta
         self._since_us: dict[int, int] | None = None
         self._stored_ages: set[int] | None = None
+        self._last_died_young = True  # Until it is known.
+
+    def may_die_young(self, age_s: float) -> bool:
+        """As the last one did, before it could have found even quick harm."""
+        return self._last_died_young and age_s < min(UNSETTLED_AFTER_S)
 
     def unsettled_s(self, age_s: float, now_us: int) -> dict[int, int]:
         since_us = self._since_us or {}
@@ -36,17 +43,28 @@ class Restarts:
 
     async def keep(self, age_s: float, now_us: int) -> None:
         if self._since_us is None:
-            before_s = await self._read(now_us)
+            before_s = await read_unsettled_s(self._meta, now_us)
+            self._last_died_young = min(UNSETTLED_AFTER_S) in before_s
             self._since_us = {age: now_us - before_s.get(age, 0) * SECOND_US for age in UNSETTLED_AFTER_S}
         stored = _Stored(now_us, self.unsettled_s(age_s, now_us))
         if set(stored.unsettled_s) != self._stored_ages:
             await self._meta.transact(put={WATCH_RESTARTS: msgspec.msgpack.encode(stored)})
             self._stored_ages = set(stored.unsettled_s)
 
-    async def _read(self, now_us: int) -> dict[int, int]:
-        if (entry := (await self._meta.transact(read=[WATCH_RESTARTS])).entries.get(WATCH_RESTARTS)) is None:
-            return {}
+
+async def read_unsettled_s(meta: MetaStore, now_us: int | None) -> dict[int, int]:
+    """The most that it can be, if the time is not known."""
+    if (entry := (await meta.transact(read=[WATCH_RESTARTS])).entries.get(WATCH_RESTARTS)) is None:
+        return {}
+    try:
         stored = msgspec.msgpack.decode(entry.value, type=_Stored)
-        if not 0 <= (passed_s := (now_us - stored.at_us) // SECOND_US) <= max(UNSETTLED_AFTER_S.values()):
-            return {}
-        return {age: s + min(passed_s, _LONGEST_TURN_S) for age, s in stored.unsettled_s.items()}
+    except msgspec.DecodeError:  # It is damaged, and the next watch writes it afresh.
+        return {}
+    passed_s = _LONGEST_TURN_S if now_us is None else (now_us - stored.at_us) // SECOND_US
+    if abs(passed_s) > max(UNSETTLED_AFTER_S.values()):
+        return {}
+    return {age: s + min(passed_s, _LONGEST_TURN_S) for age, s in stored.unsettled_s.items()}
+
+
+def are_too_long(unsettled_s: Mapping[int, int]) -> bool:
+    return any(s >= UNSETTLED_AFTER_S[age_s] for age_s, s in unsettled_s.items())

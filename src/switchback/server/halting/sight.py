@@ -20,10 +20,10 @@ from switchback.ledger.fold import Fold, RunningTotals, add_total
 from switchback.ledger.payload import unpack_payload
 from switchback.ledger.shards import cluster_of
 from switchback.schedule.versions import History, Suspension
-from switchback.server.core import Core
+from switchback.server.core import OwnerCore
 from switchback.server.flow_control import MOST_BYTES
 from switchback.server.halting.growth import ShardTotals, Watching, not_in
-from switchback.server.halting.restarts import UNSETTLED_AFTER_S
+from switchback.server.halting.restarts import UNSETTLED_AFTER_S, are_too_long, read_unsettled_s
 from switchback.server.ingest.limits import BUDGET_BYTES
 from switchback.server.ingest.owned_shard import OwnedShard, Withheld
 from switchback.server.ingest.senders import Sender
@@ -33,6 +33,7 @@ from switchback.wire.messages import Hello, Send
 BLIND_AFTER_S = 45
 """Another server takes the watch over in less."""
 _PEEK_AFTER_S = 2
+_STARTING_S = 0.05
 _NOT_ASKED = "the harm watch cannot reach its owner"
 _NOT_HEARD = "its nodes' measurements cannot be taken in"
 _NOT_JUDGED = "the harm watch has failed"
@@ -68,13 +69,25 @@ class _Seen:
 
 
 class Sight:
-    def __init__(self, core: Core) -> None:
+    def __init__(self, core: OwnerCore) -> None:
         self._core = core
         self._seen: defaultdict[OwnedShard, _Seen] = defaultdict(_Seen)
         self._failing: frozenset[str] = frozenset()
-        self._unsettled_s: dict[int, int] = {}
-        """As the watch last told it, which holds for a shard that has only just come here too."""
+        self._unsettled_s: dict[int, int] | None = None
+        """As the watch last told it, or else as it was stored when the first shard came here."""
         self._unstored: dict[str, tuple[Suspension, ...]] = {}
+        core.owned.before_claim.append(self._prepare)
+
+    async def _prepare(self, shard: OwnedShard) -> None:
+        """What its last owner withheld must not come back in this one's first grants."""
+        core = self._core
+        if self._unsettled_s is None:
+            now = core.time.now()
+            self._unsettled_s = await read_unsettled_s(core.owned.meta, now.low_us if now else None)
+        while are_too_long(self._unsettled_s) and not core.healthy:  # It lacks the catalog, or the time.
+            await asyncio.sleep(_STARTING_S)
+        if now := core.time.now():
+            self._withhold(shard, self._seen[shard], _covering(self._watched(now.low_us), shard, now.low_us))
 
     async def run(self) -> None:
         while True:
@@ -115,27 +128,32 @@ class Sight:
         core, now = self._core, self._core.time.now()
         if now is None or not (core.healthy or core.outwaits_quorum):
             return
-        running = [one for one in core.catalog.histories.values() if one.state(now.low_us) == "running"]
-        watched = [one for one in running if signals_of(one.experiment)]
+        watched = self._watched(now.low_us)
         self._seen = defaultdict(_Seen, {shard: self._seen[shard] for shard in core.shards.values()})
         for shard, seen in self._seen.items():
             with shard.containing_faults():
-                names = [one.name for one in watched if _covers(one, shard, now.low_us)]
+                names = _covering(watched, shard, now.low_us)
                 seen.unasked_s = seen.unasked_s + 1 if names else 0
                 seen.unsettled_s = {
                     age_s: seen.unsettled_s.get(age_s, 0) + 1 for age_s in UNSETTLED_AFTER_S if names
                 }
                 self._listen(shard, seen, now.high_us, peeks=bool(names))
-                withheld = self._withheld(cluster_of(shard.name), seen, frozenset(names))
-                if withheld and withheld != shard.withheld:
-                    log.warning("withholding treatment on %s: %s", shard.name, withheld.why)
-                shard.withhold(withheld)
+                self._withhold(shard, seen, names)
+
+    def _watched(self, now_us: int) -> list[History]:
+        running = (one for one in self._core.catalog.histories.values() if one.state(now_us) == "running")
+        return [one for one in running if signals_of(one.experiment)]
+
+    def _withhold(self, shard: OwnedShard, seen: _Seen, names: frozenset[str]) -> None:
+        withheld = self._withheld(cluster_of(shard.name), seen, names)
+        if withheld and withheld != shard.withheld:
+            log.warning("withholding treatment on %s: %s", shard.name, withheld.why)
+        shard.withhold(withheld)
 
     def _withheld(self, cluster: str, seen: _Seen, names: frozenset[str]) -> Withheld | None:
         if seen.unasked_s >= BLIND_AFTER_S:
             return Withheld(names, _NOT_ASKED)
-        unsettled_s = *seen.unsettled_s.items(), *self._unsettled_s.items()
-        if names and any(s >= UNSETTLED_AFTER_S[age_s] for age_s, s in unsettled_s):
+        if names and (are_too_long(seen.unsettled_s) or are_too_long(self._unsettled_s or {})):
             return Withheld(names, _NOT_SETTLED)
         if names and any(each.unheard_s >= BLIND_AFTER_S for each in seen.waiting.values()):
             return Withheld(names, _NOT_HEARD)
@@ -184,10 +202,9 @@ class Sight:
         return isinstance(sender.inbox[0], Send)
 
 
-def _covers(history: History, shard: OwnedShard, now_us: int) -> bool:
-    return (
-        cluster_of(shard.name) in history.version_at(history.experiment.block_at(now_us)).experiment.weights
-    )
+def _covering(histories: list[History], shard: OwnedShard, now_us: int) -> frozenset[str]:
+    versions = (one.version_at(one.experiment.block_at(now_us)).experiment for one in histories)
+    return frozenset(one.name for one in versions if cluster_of(shard.name) in one.weights)
 
 
 def _peek(sender: Sender, waiting: _Waiting, now_us: int) -> None:

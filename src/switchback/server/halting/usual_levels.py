@@ -11,7 +11,7 @@ import numpy as np
 import zstandard
 
 from switchback.analysis.halting.cells import Cells
-from switchback.analysis.halting.signals import Signal, signals_of
+from switchback.analysis.halting.signals import Floats, Signal, signals_of
 from switchback.analysis.halting.suspending import Suspender
 from switchback.metadata.store import MetaStore
 from switchback.schedule.experiment import MINUTE_US
@@ -21,6 +21,7 @@ USUAL_LEVELS = "usual-levels/"
 STORE_EVERY_US = 5 * MINUTE_US
 GOOD_FOR_US = 60 * MINUTE_US
 """Past this, the latest seals know better."""
+_SCORES_GOOD_FOR_US = MINUTE_US
 MAX_BYTES = 1_000_000
 """Some 25,000 clusters times metrics. A larger experiment's next watch has only the seals."""
 
@@ -34,18 +35,32 @@ class StoredLevels(msgspec.Struct, frozen=True, kw_only=True):
     at_us: int
     levels: bytes
     """`Monitor.levels`, as little-endian doubles, compressed."""
+    scores: bytes = b""
+    """`Monitor.scores` likewise, from a watch that may not last until a spell has begun or ended."""
 
     @classmethod
-    def of(cls, suspender: Suspender, now_us: int) -> "StoredLevels":
-        levels = zstandard.compress(suspender.monitor.levels().astype("<f8").tobytes())
-        return cls(version=suspender.exposure.version.number, at_us=now_us, levels=levels)
+    def of(cls, suspender: Suspender, now_us: int, with_scores: bool = False) -> "StoredLevels":
+        monitor, version = suspender.monitor, suspender.exposure.version.number
+        scores = _packed(monitor.scores()) if with_scores else b""
+        return cls(version=version, at_us=now_us, levels=_packed(monitor.levels()), scores=scores)
 
     def give_to(self, suspender: Suspender, history: History) -> None:
+        suspender.monitor.restore(self._unpacked(self.levels, suspender, history))
+
+    def give_scores_to(self, suspender: Suspender, history: History, now_us: int) -> None:
+        if self.scores and now_us - self.at_us <= _SCORES_GOOD_FOR_US:
+            suspender.carry_on(self._unpacked(self.scores, suspender, history), self.at_us)
+
+    def _unpacked(self, packed: bytes, suspender: Suspender, history: History) -> Floats:
         then = history.versions[self.version - 1].experiment
-        levels = np.frombuffer(zstandard.decompress(self.levels), "<f8")
+        values = np.frombuffer(zstandard.decompress(packed), "<f8")
         signals = signals_of(then) if self.format == 2 else _in_first_format(signals_of(then))
         cells = Cells(then, suspender.exposure.version.experiment, signals)
-        suspender.monitor.restore(cells.moved(levels.reshape(-1, len(then.weights), len(signals)), np.nan))
+        return cells.moved(values.reshape(-1, len(then.weights), len(signals)), np.nan)
+
+
+def _packed(values: Floats) -> bytes:
+    return zstandard.compress(values.astype("<f8").tobytes())
 
 
 def _in_first_format(signals: list[Signal]) -> list[Signal]:

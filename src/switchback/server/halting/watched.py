@@ -34,6 +34,8 @@ class Watched:
     """What its clusters had reported inside other blocks, when the watch over it began."""
     earlier: Suspender | None = None
     """Of the version before, until it has recalled what is usual."""
+    restored: bool = False
+    """It has what the last watch stored."""
     recalled: bool = False
     stored: tuple[int, tuple[int, ...]] = (0, ())
     """When its usual levels were last stored, and `Monitor.levels_known` then."""
@@ -46,14 +48,22 @@ class Watched:
         stored = None if self.recalled or self.earlier else await usual.read(history.name, now_us)
         if stored:  # At once, since the seals may take long to read.
             stored.give_to(self.suspender, history)
+            if not self.restored:
+                stored.give_scores_to(self.suspender, history, now_us)
+            self.restored = True
         news = await _add_seals(reader, self.recent, self.unread, now_us)
         if not self.recalled:
             await self._recall(reader, history, stored, now_us)
         await self._ask_if_broken_before(reader, now_us)
-        await self._store_if_due(usual, history.name, now_us)
         return news
 
-    async def _store_if_due(self, usual: UsualLevels, name: str, now_us: int) -> None:
+    async def store_scores(self, usual: UsualLevels, name: str, now_us: int) -> None:
+        """With the levels. The next `store_if_due` takes them away again, before they are out of date."""
+        if self.restored or self.recalled:
+            self.stored = 0, ()
+            await usual.write(name, StoredLevels.of(self.suspender, now_us, with_scores=True))
+
+    async def store_if_due(self, usual: UsualLevels, name: str, now_us: int) -> None:
         (stored_us, known_then), known = self.stored, self.suspender.monitor.levels_known
         if any(known) and now_us - stored_us >= (STORE_EVERY_US if known == known_then else BLUR_US):
             with contextlib.suppress(UnavailableError):

@@ -16,7 +16,7 @@ doors attach their nodes again, with all that has no answer.
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from enum import Enum, auto
 from typing import Any, NamedTuple, Protocol
 
@@ -91,6 +91,7 @@ class Owner(Protocol):
     pace: Pace
     claims: asyncio.Semaphore
     replays: asyncio.Semaphore
+    before_claim: list[Callable[["OwnedShard"], Awaitable[None]]]
 
     @property
     def redial_us(self) -> int: ...
@@ -189,6 +190,8 @@ class OwnedShard:
         async with owner.claims:
             await owner.confirm(self.name, lost_us)  # The turn may have been long in coming.
             try:
+                for prepare in owner.before_claim:
+                    await prepare(self)
                 return await LogWriter.claim(owner.meta, self.name, owner.name)
             except UnavailableError as error:
                 log.warning("cannot claim the shard of %s: %s", self.name, error, extra=self._about)

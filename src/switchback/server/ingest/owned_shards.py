@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
@@ -70,6 +71,7 @@ class OwnedShards:
         self.pace = Pace(clock)
         self.claims = asyncio.Semaphore(_CLAIMS_AT_ONCE)
         self.replays = asyncio.Semaphore(_REPLAYS_AT_ONCE)
+        self.before_claim: list[Callable[[OwnedShard], Awaitable[None]]] = []
         self._membership = membership
         self._health = health
         self._time = time
