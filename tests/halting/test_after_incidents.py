@@ -261,8 +261,28 @@ async def test_a_blip_on_control_does_not_make_an_incident_usual_again():
     assert suspensions(rig)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only control can show that it was a lull")
 async def test_a_lull_that_ends_with_a_block_on_control_suspends_nothing():
     rig = await beside_another(lambda at, _: 6.5 if 300 <= at < 360 else 20.5, block_s=240, first="CT")
     await rig.run_until(480)
     assert not suspensions(rig)
+
+
+@pytest.mark.parametrize(("incident_until_s", "harm"), [(300, 80.5), (170, 200.5)], ids=["lesser", "alike"])
+async def test_the_end_of_an_incident_on_control_is_not_taken_for_a_lull(incident_until_s, harm):
+    def mean(second, treated):
+        return 200.5 if second < incident_until_s else harm if treated else 20.5
+
+    rig = await beside_another(mean, block_s=240, first="CT")
+    await rig.run_until(405)
+    assert suspensions(rig)
+
+
+@pytest.mark.parametrize("harmed", [(100, 80.5), (0, 20.5)], ids=["slow", "hangs"])
+async def test_a_watch_that_takes_over_a_suspension_and_knows_nothing_usual_learns_it_from_control(harmed):
+    rig = await beside_another(lambda _, treated: harmed if treated else (100, 20.5))
+    await rig.run_until(165)
+    assert len(suspensions(rig)) == 1
+    await rig.world.store.transact(delete=[USUAL_LEVELS + "x"])
+    rig.move_watch()
+    await rig.run_until(1200)
+    assert len(suspensions(rig)) > 1

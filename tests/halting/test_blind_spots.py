@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.signals import REQUESTS
 from switchback.analysis.halting.suspending import Suspender
-from switchback.ledger.fold import infinities_of
+from switchback.ledger.fold import infinities_of, presence_of
 from switchback.ledger.totals import Minute, Total
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History
@@ -48,6 +48,7 @@ def suspension(metric, draw, stray=None, restart_s=None, seed=0, before=None, **
                 valid, infinite = values[np.isfinite(values)], np.isinf(values).sum()
                 totals[name] = len(valid), valid.sum()
                 totals[infinities_of(name)] = len(valid) + infinite, infinite
+                totals[presence_of(name)] = len(values), len(valid) + infinite
             totals[REQUESTS] = 1000, 0
         if second == restart_s:
             stored, suspender = StoredLevels.of(suspender, now_us), Suspender(history.versions[0], now_us)
@@ -151,17 +152,10 @@ def test_values_that_are_infinite_from_the_first_moment_suspend(rows):
     assert suspension(Metric("lower", halt_above=50), timeouts(0, 0.6), before=before)[1].infinite
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only control can show what is usual")
-@pytest.mark.parametrize(
-    ("draw", "before"),
-    [
-        (level(20, 1000), []),
-        (level(20, 1000), [Minute(6000, {"x": Total(6000, [120_000.5, 1e8])})]),
-    ],
-    ids=["new-nodes", "a-stray-in-their-only-minute"],
-)
-def test_harm_in_the_first_block_is_suspended_though_nothing_usual_is_known(draw, before):
-    assert suspension(Metric("lower"), draw, before=before)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a minute's total does not show its strays")
+def test_harm_in_the_first_block_is_suspended_though_the_only_minute_before_has_a_stray():
+    before = [Minute(6000, {"x": Total(6000, [120_000.5, 1e8])})]
+    assert suspension(Metric("lower"), level(20, 1000), before=before)
 
 
 def absent(control, treatment):
@@ -172,7 +166,6 @@ def test_more_values_of_none_suspend_nothing():
     assert not suspension(Metric("lower", halt_above=50), absent(0.1, 0.5))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="None may mean that the metric does not apply")
 def test_a_metric_whose_values_all_turn_to_none_suspends():
     assert suspension(Metric("lower", halt_above=50), absent(0, 1))
 

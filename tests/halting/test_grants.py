@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from switchback.clock import Fix, Interval
-from switchback.ledger.fold import infinities_of
+from switchback.ledger.fold import infinities_of, presence_of
 from switchback.node.stamper import GrantState, decide
 from switchback.schedule import changes
 from switchback.schedule.versions import History, Suspension, Trip
@@ -85,3 +85,4 @@ def test_running_totals_count_infinite_values_and_not_absent_ones():
     driver.at(20).send("s", 20, rows([stamp(0)], [1, 2, 3, 4, 5], [7, math.inf, -math.inf, 1e300, math.nan]))
     count, parts = driver.ledger.running_totals()[infinities_of("x")]
     assert (count, sum(parts)) == (4, 3)
+    assert driver.ledger.running_totals()[presence_of("x")] == (5, [4])

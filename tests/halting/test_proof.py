@@ -71,7 +71,7 @@ async def test_a_treatment_that_cuts_misses_loses_no_traffic(listed):
     rig = Rig(lambda at, _, treated: {"ms": (100, 5.5), "miss_ms": (5 if treated and at > 600 else 40, 99.5)})
     await rig.catalog.create(plan("x", 0, {"miss_ms": PLAIN} | listed))
     await rig.run_until(1200)
-    assert not rig.suspended_s("x")
+    assert [one.trip.lacks for one in rig.catalog.history("x").suspensions] == ["usual"]
 
 
 @pytest.mark.parametrize("listed", [{}, {"other_ms": PLAIN}])
@@ -120,8 +120,8 @@ async def test_an_outage_keeps_two_experiments_off_treatment_only_for_minutes(ou
         await rig.catalog.create(plan(name, 0, {"x": LIMITED}))
     await rig.run_until(7200 + outage_s + 400)
     for name in "first", "second":
-        (one,) = rig.catalog.history(name).suspensions
-        assert one.until_us and not rig.trips
+        learning, one = rig.catalog.history(name).suspensions
+        assert learning.trip.lacks == "usual" and one.until_us and not rig.trips
 
 
 @pytest.mark.parametrize("first", ["TC", "CT"])

@@ -262,7 +262,17 @@ def test_one_healthy_report_does_not_end_a_suspension_that_a_watch_has_taken_ove
     assert [one.until_us for one in history.suspensions] == [None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for an unrelated change")
-def test_harm_that_outlasts_six_suspended_hours_does_not_get_its_treatment_back():
-    run = live(PLAIN, incident(600, DAY_S, 0.5), 7 * 3600)
+@pytest.mark.parametrize("metric", [PLAIN, LIMITED])
+def test_harm_that_outlasts_six_suspended_hours_does_not_get_its_treatment_back(metric):
+    run = live(metric, incident(600, DAY_S, 0.5), 7 * 3600)
     assert max(run.treated_s) < 700
+
+
+def test_after_six_hours_only_the_clusters_that_stay_broken_stay_suspended_until_they_are_mended():
+    def errors(second, _, row):
+        return 0.01 if not 600 <= second < 22_300 else 0.5 if row == 2 else 0.06
+
+    run = live(PLAIN, errors, 23_000, clusters=4)
+    whole, rest = run.history.suspensions
+    assert (whole.clusters, rest.clusters, rest.from_us) == ((), ("c02",), whole.until_us)
+    assert rest.until_us > T0 + 22_300 * S and not rest.evidence and not run.trip

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from switchback.errors import UnavailableError
-from switchback.ledger.fold import OPENING_US, add_total
+from switchback.ledger.fold import OPENING_US, add_total, presence_of
 from switchback.schedule.assignment import arms
 from switchback.server.halting.growth import ShardTotals
 from switchback.server.halting.harm_watch import HarmWatch
@@ -111,7 +111,10 @@ class Rig:
                     treated.add(name)
         served = self._serve(self.second, cluster, treated) if in_block else {}
         self._kinds.add(tuple(name for name in served if not name.startswith("other")))
-        for metric, (count, mean) in served.items():
+        present = {presence_of(name): (count, mean is not None) for name, (count, mean) in served.items()}
+        for metric, (count, mean) in (served | present).items():
+            if mean is None:
+                continue
             total = self._random.binomial(count, mean) if mean <= 1 else count * mean
             before = self._totals[cluster][metric]
             self._totals[cluster][metric] = before[0] + count, before[1] + float(total)

@@ -34,7 +34,7 @@ RunningTotals = dict[str, tuple[int, list[float]]]
 """By metric: a count of valid values, and floats that add up to their sum exactly. See `infinities_of`."""
 Kinds = frozenset[tuple[str, ...]]
 """The sets of metrics that measurements have had together."""
-_MOST_KINDS = 256
+_MOST_KINDS, _MOST_TOTALS = 256, 3 * MAX_METRICS
 OPENING_US = 5 * SECOND_US
 """The first moment of an experiment."""
 FIRST_MINUTES_US = 180 * SECOND_US
@@ -44,6 +44,11 @@ FIRST_MINUTES_US = 180 * SECOND_US
 def infinities_of(metric: str) -> str:
     """In totals, a flag that is 1 for each value that is infinite or too large, and 0 for each valid one."""
     return f"{MARK}infinite {metric}"
+
+
+def presence_of(metric: str) -> str:
+    """In totals, a flag that is 1 for each value, and 0 for each `None`."""
+    return f"{MARK}present {metric}"
 
 
 def add_total(totals: RunningTotals, name: str, count: int, parts: Iterable[float] = ()) -> None:
@@ -144,15 +149,17 @@ class Fold:
         """
         added = dict(totals)
         for (_, metrics, *_), sums in self._sums.items():
+            rows = sum(rows for number, rows in sums.pieces() if number)
             for column, name in enumerate(metrics):
                 if (
                     name in needed
                     or name in added
-                    or (len(added) < 2 * MAX_METRICS and not name.startswith(MARK))
+                    or (len(added) < _MOST_TOTALS and not name.startswith(MARK))
                 ):
                     valid, parts, infinite = sums.total(column)
                     add_total(added, name, valid, parts)
                     add_total(added, infinities_of(name), valid + infinite, [float(infinite)])
+                    add_total(added, presence_of(name), rows, [float(valid + infinite)])
         return added
 
     def kinds_with(self, kinds: Kinds) -> Kinds:

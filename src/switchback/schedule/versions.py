@@ -66,8 +66,14 @@ class Trip(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     rule: Literal["halt_above", "halt_below", "twice_as_bad", "traffic_vanished"]
     infinite: bool = False
     """The rule judged the share of the metric's values that are infinite, or too large to be valid."""
+    lacks: Literal["", "values", "usual"] = ""
+    """What the watch needed in order to judge the metric. That suspends, and never halts."""
 
     def __str__(self) -> str:
+        if self.lacks == "values":
+            return f"{self.metric} had only `None` under treatment, so the harm watch could not judge it"
+        if self.lacks == "usual":
+            return f"the harm watch needs two minutes of control, to learn what is usual for {self.metric}"
         if self.infinite:
             return f"many values of {self.metric} were infinite under treatment"
         if self.rule == "traffic_vanished":

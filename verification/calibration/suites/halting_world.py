@@ -12,7 +12,7 @@ from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.recent import RecentBlocks
 from switchback.analysis.halting.suspending import Suspender
 from switchback.clock import SECOND_US
-from switchback.ledger.fold import infinities_of
+from switchback.ledger.fold import infinities_of, presence_of
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.versions import History
 from verification.calibration import layout
@@ -164,7 +164,8 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
         errors = random.binomial(counts, (usual[0] + shown[0]).clip(0, 1))
         latency = random.gamma(counts, usual[1] * shown[1] * (0.7 + 0.3 * daily))
         totals = {"latency_ms": (counts, latency), "error": (counts, 1.0 * errors)}
-        return totals | {infinities_of(name): (counts, 0.0 * counts) for name in totals}
+        present = {presence_of(name): (counts, 1.0 * counts) for name in totals}
+        return totals | present | {infinities_of(name): (counts, 0.0 * counts) for name in totals}
 
     before = Before(count, suspender.signals, 0, 0)
     for minute in range(-fleet.minutes_before, 0):
@@ -172,6 +173,7 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
         for row in range(count):
             before.add(row, minute, {name: (n[row], sums[row]) for name, (n, sums) in totals.items()})
     suspender.monitor.recall_before(before)
+    suspender.has_recalled = True
 
     while now_s < plan.blocks * block_s:
         if block != (block := int(now_s // block_s)):

@@ -13,6 +13,7 @@ import numpy as np
 from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.signals import Flags, Floats, Signal, over
 from switchback.analysis.halting.strays import Lumps, OddLooks
+from switchback.analysis.halting.tally import ALIKE
 from switchback.analysis.halting.traffic import Traffic
 
 FACTOR, GRAVE_FACTOR = 2, 10
@@ -36,6 +37,8 @@ MOST_INFINITE = 0.5
 """The bar for treatment's share of infinite values, while nothing usual is known."""
 DOUBTED_S, BETTER_S = 1800, 30
 """In its first half hour, control sets what is usual if it is twice as good for this long."""
+LEARNING_S = 120
+"""On control, where only treatment had been seen. In this time it need only be better."""
 
 
 class Bars:
@@ -44,6 +47,7 @@ class Bars:
         self.sign = np.array([signal.sign for signal in signals], float)
         self.traffic = np.array([signal.is_traffic for signal in signals], bool)
         self._infinite = np.array([signal.trip.infinite for signal in signals], bool)
+        self.presence = np.array([signal.trip.lacks == "values" for signal in signals], bool)
         self.limit = np.array([signal.limit for signal in signals], float)
         self._margin, self._margin_share = (
             np.array([(s.margin, s.margin_share) for s in signals]).reshape(-1, 2).T
@@ -62,8 +66,12 @@ class Bars:
         """From what is usual to twice as bad."""
         self.wary = np.zeros(len(signals), bool)
         """By signal: its bar stands half as far out, since harm may creep back. A limit stays."""
-        self._only_treated = np.ones(clusters, bool)
-        """All that has been learned of these clusters may be harm."""
+        self.only_treated = np.broadcast_to(~self.traffic, shape).copy()
+        """Neither control nor the time before has shown these, so all that is learned may be harm."""
+        self._tainted = np.zeros(shape, bool)
+        """Some of what is usual was learned then."""
+        self._held_s = np.full(shape, np.nan)
+        """For how long control had run before it first did far better than usual, if that may be a lull."""
         self._untreated_s, self._better_s, self._worse_s = np.zeros((3, *shape))
         self._better = np.zeros((3, *shape))
         """A reading of the time for which control has been far better than usual."""
@@ -75,6 +83,11 @@ class Bars:
     @property
     def learned(self) -> Flags:
         return np.asarray(self._sums[2] > 0)
+
+    @property
+    def measured(self) -> Flags:
+        """Enough to know a level."""
+        return np.asarray(self._sums[2] >= LEAST_MEASUREMENTS)
 
     @property
     def unwatched(self) -> Flags:
@@ -89,7 +102,7 @@ class Bars:
         """Take a reading from sealed blocks as what is usual."""
         known = (typical[1] > 0) & ((typical[0] >= 0) | self._signed)
         self._sums[:3, known], self._sums[3, known] = typical[:, known], 0
-        self._only_treated &= ~known.any(axis=1)
+        self.only_treated &= ~known
         self._note_shares(typical, 0)
 
     def doubt(self, other: Floats) -> None:
@@ -99,17 +112,16 @@ class Bars:
 
     def take_over(self, old: "Bars", cells: Cells) -> None:
         """From the watch over an earlier version of the experiment."""
-        known = cells.moved(old._sums[1] * ~old._only_treated[:, None], 0) > 0
+        known = cells.moved(old._sums[1] * ~old.only_treated, 0) > 0
         self._sums[:, known] = cells.moved(old._sums, 0)[:, known]
-        self._only_treated &= ~known.any(axis=1)
+        self.only_treated &= ~known
         self._no_shares.assume_common(~cells.moved(old.is_share, True))
         self._negative.assume_common(cells.moved(old._signed, False))
         self._set_kinds()
 
     def levels(self) -> Floats:
         """All that it has learned, by part, cluster and signal."""
-        only_treated = np.broadcast_to(self._only_treated[:, None], self.lowered.shape)
-        rest = self._untreated_s, self.lowered, self.is_share, self._signed, only_treated
+        rest = self._untreated_s, self.lowered, self.is_share, self._signed, self.only_treated
         return np.concatenate([self._sums, self._former, rest])
 
     def restore(self, levels: Floats) -> None:
@@ -121,7 +133,7 @@ class Bars:
         self._no_shares.assume_common(is_share == 0)
         self._negative.assume_common(signed == 1)
         self._set_kinds()
-        self._only_treated = np.where(known.any(axis=1), (only_treated == 1).any(axis=1), self._only_treated)
+        self.only_treated[known] = only_treated[known]
         self._pending[:, known] = 0
 
     def set_for(
@@ -129,10 +141,11 @@ class Bars:
     ) -> None:
         """`treated` is by cluster."""
         self._note_shares(reading, passed_s)
-        self._only_treated &= treated
-        self._lumps.add(reading, ~treated[:, None], self._only_treated[:, None], passed_s)
-        total, divisor, count, squares = self._sums
-        usual = over(total, divisor * (count >= LEAST_MEASUREMENTS))
+        self._tainted |= self.only_treated & self.learned & ~treated[:, None]
+        self.only_treated &= treated[:, None] | (reading[2] <= 0)
+        self._lumps.add(reading, ~treated[:, None], self.only_treated, passed_s)
+        total, divisor, _, squares = self._sums
+        usual = over(total, divisor * self.measured)
         usual[:, self.traffic] = traffic.usual[:, None]
         noise = np.sqrt(np.maximum(squares, self.is_share * np.minimum(total, divisor - total).clip(1)))
         noise = np.maximum(noise, np.sqrt(np.abs(total) * self._lump()))
@@ -185,7 +198,7 @@ class Bars:
         most = np.where(erratic, self._furthest(reading, self.usual), tame)
         distance = np.fmin(distance, np.where(erratic, np.fmax(2 * self.gap * reading[1], 3 * event), tame))
         total = np.where(np.isnan(expected), reading[0], reading[0].clip(expected - most, expected + most))
-        slowly = treated[:, None] & (self._sums[2] >= LEAST_MEASUREMENTS)
+        slowly = treated[:, None] & self.measured
         weight = np.where(slowly, TREATED_WEIGHT, 1)
         self._pending[:3] += weight * ~stray * np.array([total, *reading[1:]])
         self._pending[3] += weight * ~stray * np.where(np.isnan(self.usual), 0, distance) ** 2
@@ -195,26 +208,38 @@ class Bars:
         self._sums = self._sums * np.where(fades, kept, 1) + self._pending * calm
         self._pending[:, calm] = 0
 
-    def reconsider(self, reading: Floats, untreated: Flags, calm: Flags, passed_s: float) -> Flags:
+    def reconsider(
+        self, reading: Floats, treated: Flags, untreated: Flags, calm: Flags, passed_s: float
+    ) -> Flags:
         """What was first taken for usual may have been an incident, or harm. Control then does far better.
 
         If control stays bad by the new level, the metric only swings, and the old one returns for good.
+        It also returns after a lull: treatment is back at it, and control kept to it for most of its time.
         Return where it has just done so.
         """
-        heard = reading[1] > 0
-        beyond = self.sign * (over(*reading[:2]) - self.bar) > 0
+        heard, level = reading[1] > 0, over(*reading[:2])
+        beyond = self.sign * (level - self.bar) > 0
         self._worse_s = (self._worse_s + passed_s) * (self.lowered & untreated & (beyond | ~heard))
-        undone = heard & (self._worse_s >= BETTER_S)
-        self._sums[:, undone], self.lowered[undone] = self._former[:, undone], False
-        self._untreated_s = np.where(undone, np.inf, self._untreated_s + passed_s * untreated)
+        swings = heard & (self._worse_s >= BETTER_S)
+        former = over(*self._former[:2])
+        is_back = self.lowered & treated & (former / ALIKE <= level) & (level <= former * ALIKE)
+        undone = swings | (is_back & (2 * self._held_s > self._untreated_s))
+        self._sums[:, undone], self.lowered[undone], self._held_s[undone] = self._former[:, undone], False, 0
+        self._untreated_s = np.where(swings, np.inf, self._untreated_s + passed_s * untreated)
         doubted = untreated & (self._untreated_s <= DOUBTED_S) & ~self.traffic & np.isnan(self.limit)
-        better = doubted & (self.is_worse(over(*self._sums[:2]), over(*reading[:2]), FACTOR) | ~heard)
+        usual, relearns = over(*self._sums[:2]), self._tainted & (self._untreated_s <= LEARNING_S)
+        better = doubted & (self.is_worse(usual, level, np.where(relearns, 1, FACTOR)) | ~heard)
         self._better_s = (self._better_s + passed_s) * (better & (self._better[2] > 0))
         self._better = (self._better + reading) * better
-        lowered = heard & (self._better_s >= BETTER_S) & (self._better[2] >= 5 * LEAST_MEASUREMENTS)
-        self._former = np.where(lowered & ~self.lowered, self._sums, self._former)
-        self._sums[:3, lowered], self._sums[3, lowered] = self._better[:, lowered], 0
-        self.lowered = lowered | (self.lowered & ~(untreated & calm & (self._untreated_s > DOUBTED_S)))
+        replaced = heard & (self._better_s >= BETTER_S) & (self._better[2] >= 5 * LEAST_MEASUREMENTS)
+        if replaced.any():
+            lowered = replaced & ~self.lowered & self.is_worse(usual, over(*self._better[:2]), FACTOR)
+            self._former[:, lowered], self.lowered[lowered] = self._sums[:, lowered], True
+            held_s = (self._untreated_s - self._better_s) * ~self._tainted  # Or harm may have been healing.
+            self._held_s[lowered] = np.fmin(self._held_s, held_s)[lowered]
+            self._sums[:3, replaced], self._sums[3, replaced] = self._better[:, replaced], 0
+            self._tainted &= ~replaced
+        self.lowered &= ~(untreated & calm & (self._untreated_s > DOUBTED_S))
         return np.asarray(undone)
 
     def _raised(self, levels: Floats, factor: Floats | float) -> Floats:
@@ -233,7 +258,7 @@ class Bars:
 
     def _surely_negative(self, reading: Floats, treated: Flags, calm: Flags, bad: Flags) -> Floats:
         """In looks. Harm may take a metric below zero, so treatment's wait to see if a bad spell follows."""
-        treated = treated & ~(self._only_treated[:, None] & self._negative.are_first)
+        treated = treated & ~(self.only_treated & self._negative.are_first)
         self._harmed = (self._harmed | (bad & treated)) & ~calm
         pending, sure = (self._pending_negative + (reading[0] < 0)) * ~self._harmed, calm | ~treated
         self._pending_negative = pending * ~sure
@@ -268,19 +293,23 @@ class Bars:
     def _against_peers(self, usual: Floats, bar: Floats) -> tuple[Floats, Floats]:
         """A cluster that starts on treatment may be no more than gravely worse than those that did not."""
         self._by_peers[:] = False
-        if not self._only_treated.any():
+        if not (self.only_treated & np.isnan(self.limit)).any():
             return usual, bar
-        known = (column[~np.isnan(column)] for column in usual[~self._only_treated].T)
+        known = (column[~np.isnan(column)] for column in np.where(self.only_treated, np.nan, usual).T)
         peers = np.array([np.median(levels) if levels.size else np.nan for levels in known])
         by_peers = self._times_as_bad(peers, GRAVE_FACTOR)
         stricter = ~(self.sign * (bar - by_peers) <= 0) & ~np.isnan(by_peers)
-        self._by_peers = stricter & self._only_treated[:, None] & ~self.traffic & np.isnan(self.limit)
+        self._by_peers = stricter & self.only_treated & np.isnan(self.limit)
         return np.where(self._by_peers, peers, usual), np.where(self._by_peers, by_peers, bar)
 
     def _times_as_bad(self, level: Floats, factor: Floats | float) -> Floats:
-        """A share is judged by its odds, so a success rate and its failure rate reach the bar together."""
+        """A share is judged by its odds, so a success rate and its failure rate reach the bar together.
+
+        Fewer values are no harm, as when a better cache has fewer misses to time. Nearly all must be gone.
+        """
         rising = self.sign > 0
         failing = np.where(rising, level, 1 - level).clip(0, 1)
         worse = np.maximum(factor * failing / (1 + (factor - 1) * failing), failing + LEAST_SHARE_CHANGE)
         as_share = np.where(rising, worse, np.maximum(1 - worse, level / factor))
-        return np.asarray(np.where(self.is_share | (level == 0), as_share, level * factor**self.sign))
+        found = np.where(self.is_share | (level == 0), as_share, level * factor**self.sign)
+        return np.asarray(np.where(self.presence, level * LEAST_SHARE_CHANGE, found))

@@ -28,7 +28,7 @@ class Cells:
 
 def _meaning(experiment: Experiment, signal: Signal) -> tuple[object, ...]:
     """What it measures, whatever its bar."""
-    if signal.trip.infinite:
+    if signal.trip.infinite or signal.trip.lacks:
         return (signal.trip,)
     metric = experiment.metrics[signal.trip.metric]
     if signal.is_traffic:

@@ -95,6 +95,8 @@ class Monitor:
         """When it was last near what is usual, before its latest spell."""
         self.cut_short_s, self._was_treated = np.full(shape, -np.inf), np.zeros((clusters, 1), bool)
         """When treatment last ended, if that was in a bad spell and none has come without it since."""
+        self._absent_untreated_s = np.full(shape, -np.inf)
+        """When it last had only `None` with no treatment to blame. For `SPELLS_S` that is its nature."""
         self.mistaken = np.zeros(shape, bool)
         """Its spell was bad only by a level that proved not to be usual."""
         self.on_time = np.zeros(shape, bool)
@@ -124,6 +126,13 @@ class Monitor:
     def severe(self) -> Flags:
         """Grave, where what is usual is beyond doubt."""
         return np.asarray(self.grave & self.bars.learned & ~self.bars.lowered)
+
+    @property
+    def stays_severe(self) -> Flags:
+        """By a fresh report. Traffic that has left a cluster for good gives treatment nobody to harm."""
+        return np.asarray(
+            self.severe & (self._quiet_s <= TESTED_S) & ~self.bars.traffic & ~self.bars.presence
+        )
 
     def fading(self, washout_s: float) -> Flags:
         """It has fallen from its worst, and has not stopped falling."""
@@ -254,7 +263,7 @@ class Monitor:
         self.traffic.hear(requests, worked_s)
         self._full_s = np.where(self.bars.traffic & ~self.bad, self.traffic.score_s[:, None], self._full_s)
         self._score_s = (self._score_s + self._credit_s(reading)).clip(0, self._full_s)
-        self._score_s[self.bars.unwatched] = 0
+        self._score_s[self.bars.unwatched | (now_s < self._absent_untreated_s + SPELLS_S)] = 0
         missing_s = worked_s - over(requests * self._slowdown(), self._of_traffic(self.bars.bar))
         self._unexplained_s = (self._unexplained_s + np.nan_to_num(missing_s)).clip(0, self.traffic.score_s)
         self._quiet_s[heard] = 0
@@ -269,12 +278,14 @@ class Monitor:
         self._bad_untreated = (self._bad_untreated * kept + reading) * (self.bad & settled)
         self.found_bad &= ~(heard & calm & ~np.isnan(self.bars.bar))
         self._note_spells(was_bad, treated[:, None], flipped_s[:, None], passed_s)
+        blameless = self.unaided | (self._bad_untreated_s >= TESTED_S)
+        self._absent_untreated_s[self.bars.presence & blameless] = now_s
         self.began_s[calm] = now_s
         self.left_usual_s[calm & ~was_bad & self.mended] = now_s
         lasts = (self._tested_s >= LASTING_S) & np.isnan(self.bars.limit)
         passing = ~np.isnan(self._accepted) & ~lasts
         self.bars.learn(reading, treated, calm & ~passing, self.bad | passing, passed_s)
-        undone = self.bars.reconsider(reading, settled & ~passing, calm, passed_s)
+        undone = self.bars.reconsider(reading, treated[:, None], settled & ~passing, calm, passed_s)
         self.mistaken = undone | (self.mistaken & was_bad)
         self.traffic.learn(requests, worked_s, passed_s, *self._of_traffic(np.array([calm, self.bad])) > 0)
 

@@ -106,6 +106,8 @@ def _accepted(signal: Signal, windows: KeptWindows) -> float:
 
 
 def _harms(signal: Signal, windows: KeptWindows) -> bool:
+    if signal.trip.lacks:
+        return False
     if signal.is_traffic:
         return follows_the_coin(windows, signal.sign, VANISHED_FACTOR)
     if signal.limit is None:

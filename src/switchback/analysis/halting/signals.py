@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from switchback.ledger.fold import infinities_of
+from switchback.ledger.fold import infinities_of, presence_of
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.versions import Trip
 from switchback.wire.labels import MARK
@@ -41,7 +41,7 @@ class Signal(NamedTuple):
 
     @property
     def is_traffic(self) -> bool:
-        return self.trip.rule == "traffic_vanished"
+        return self.trip.rule == "traffic_vanished" and not self.trip.lacks
 
     def read(self, totals: Totals, seconds: float) -> tuple[float, float, float]:
         """A sum, what to divide it by, and the number of measurements."""
@@ -59,7 +59,7 @@ class Signal(NamedTuple):
 
 
 def signals_of(experiment: Experiment) -> list[Signal]:
-    """A limit adds to the default rule. Neither can see infinite values, so their share is watched too.
+    """A limit adds to the default rule. Neither can see `None` or infinite values, so those are counted.
 
     A gauge has a row for each source, so its count is not traffic, and the mean of its rows is not its sum.
     """
@@ -74,6 +74,8 @@ def signals_of(experiment: Experiment) -> list[Signal]:
             default = Signal(Trip(metric=name, rule="twice_as_bad"), worse, *parts, margin=metric.margin or 0)
             signals.append(default._replace(margin_share=(metric.margin_percent or 0) / 100))
     watched = dict.fromkeys(part for signal in signals for part in (signal.top, signal.bottom) if part)
+    recorded = (signal for signal in signals if not experiment.metrics[signal.trip.metric].series)
+    needed = dict.fromkeys(signal.bottom or signal.top for signal in recorded)
     counting = [name for name, metric in experiment.metrics.items() if not metric.gauge]
     if experiment.auto_halt and counting:
         name = experiment.primary_metric if experiment.primary_metric in counting else counting[0]
@@ -81,7 +83,11 @@ def signals_of(experiment: Experiment) -> list[Signal]:
         own, scraped = counts[name], [counts[each] for each in counting if experiment.metrics[each].series]
         counted = scraped if experiment.metrics[name].series else [own, REQUESTS]
         signals.append(Signal(Trip(metric=name, rule="traffic_vanished"), -1, own, counted=tuple(counted)))
-    return signals + [
+    signals += [
         Signal(Trip(metric=name, rule="twice_as_bad", infinite=True), 1, infinities_of(name))
         for name in watched
+    ]
+    return signals + [
+        Signal(Trip(metric=name, rule="traffic_vanished", lacks="values"), -1, presence_of(name))
+        for name in needed
     ]

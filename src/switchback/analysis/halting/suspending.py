@@ -2,12 +2,12 @@
 
     treated --bad for long enough--> suspended --harm ends--> calm --enough evidence--> halted
        ^                                 |                     | |
-       |------ six hours of harm --------'                     | | harm returns without treatment
+       |------ six hours of lesser harm -'                     | | harm returns without treatment
        |------ too little evidence, after a rest --------------' v
        '------ calm again, after a rest -------------------- relapsed
 
-In doubt it stays on control: treatment never resumes into harm that is under six hours old, and the rests
-double while suspensions keep coming.
+In doubt it stays on control: treatment never resumes into harm that is severe, or under six hours old, and
+the rests double while suspensions keep coming. It also withdraws treatment where it cannot judge it.
 
 `monitor` says what is bad, and `evidence` what a recovery is worth. All that has been concluded is in the
 history's suspensions, so a server that takes over needs only those and the stored usual levels.
@@ -22,10 +22,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from switchback.analysis.halting import evidence
+from switchback.analysis.halting.bars import LEARNING_S
 from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.evidence import BLUR_US, FLIP_US, MUCH_TRAFFIC
 from switchback.analysis.halting.exposure import Exposure
-from switchback.analysis.halting.monitor import LASTING_S, LONG_S, Monitor
+from switchback.analysis.halting.monitor import LASTING_S, LONG_S, TESTED_S, Monitor
 from switchback.analysis.halting.neighbours import any_just_resumed, is_confounded, must_wait
 from switchback.analysis.halting.resumptions import chance_to_resume, resumptions_of
 from switchback.analysis.halting.signals import Flags, Floats, signals_of
@@ -49,6 +50,7 @@ LONGEST_LULL_US = 60 * MINUTE_US
 """The same for a part of the traffic, which often leaves a cluster for good."""
 LONGEST_MENDING_US = 15 * MINUTE_US
 """For what is no longer bad to return to its usual level."""
+LEARNING_US = LEARNING_S * SECOND_US
 
 
 class Decision(NamedTuple):
@@ -70,6 +72,8 @@ class Suspender:
         """A reading of the experiment's first seconds, which this watch may have missed, or seen blurred."""
         self.broken_before = np.zeros((len(self._clusters), len(self.signals)), bool)
         """A limit may have been broken already when the experiment began."""
+        self.has_recalled = False
+        """It has been given all that is stored of what is usual."""
         self._neighbours: Sequence[History] = ()
         self._latest_us = 0
         """The start of the latest suspension that the monitor knows of. Another server may have made it."""
@@ -107,15 +111,21 @@ class Suspender:
         crept = {one.trip for one in history.suspensions if _may_creep_back(one)}
         self.monitor.bars.wary[:] = [signal.trip in crept for signal in self.signals]
         self.monitor.look(reading, now_us / SECOND_US, exposure.treated, exposure.flipped_us / SECOND_US)
-        suspensions = list(history.suspensions)
+        suspensions, narrowed = list(history.suspensions), list[Suspension]()
         for index, one in enumerate(suspensions):
             if one.until_us is None:
                 suspensions[index], proven = self._test(one, suspensions[:index], now_us)
-                if proven:
+                if proven and not one.trip.lacks:
                     return Decision(tuple(suspensions), one.trip)
+                if suspensions[index].until_us and (rest := self._still_severe(one, now_us)):
+                    if (rest.clusters, rest.witness) == (one.clusters, one.witness):
+                        suspensions[index] = one
+                    else:
+                        narrowed.append(rest)
             elif one.suspect or (one.evidence and self.monitor.unaided.any()):
                 suspensions[index] = self._explained(one, now_us)
-        if new := self._suspicion(suspensions, now_us):
+        suspensions += narrowed
+        if new := self._suspicion(suspensions, now_us) or self._ignorance(suspensions, now_us):
             suspensions.append(new)
         return Decision(tuple(suspensions))
 
@@ -154,6 +164,8 @@ class Suspender:
     def _test(self, one: Suspension, before: list[Suspension], now_us: int) -> tuple[Suspension, bool]:
         """Take a suspension that is in force one step on. Also return whether the harm is proven."""
         monitor = self.monitor
+        if one.trip.lacks == "usual" and now_us < one.from_us + LEARNING_US:
+            return one, False
         if (cell := self._cell(one)) is None:
             return replace(one, until_us=now_us), False
         earlier, share = self._earlier(before, one.trip, one.witness), self._share(one)
@@ -165,7 +177,9 @@ class Suspender:
             return replace(_refuted(one), relapse_after_us=0), False
         if monitor.bad[cell]:
             may_be_a_lull = self.signals[cell[1]].is_traffic and not monitor.severe[cell]
-            waited = now_us - one.from_us >= (LONGEST_LULL_US if may_be_a_lull else LONGEST_WAIT_US)
+            waited = self._has_waited(
+                one.from_us + (LONGEST_LULL_US if may_be_a_lull else LONGEST_WAIT_US), now_us
+            )
             return replace(one, until_us=now_us, suspect=False) if waited else one, False
         block_us = self._experiment.block_us
         if one.recovered_us is None:
@@ -176,7 +190,9 @@ class Suspender:
             crept_us = max(one.harmed_us - left_us, 0) * bool(monitor.fell_back[cell])
             total = evidence.after_recovery(one, earlier, returned, monitor.spells[cell], block_us, crept_us)
             total = 0 if monitor.mistaken[cell] else total
-            suspect = evidence.is_suspect(total, share, sum(not each.suspect for each in before))
+            suspect = evidence.is_suspect(
+                total, share, sum(not (each.suspect or each.trip.lacks) for each in before)
+            )
             if confounded:
                 total = min(total, earlier[-1].evidence if earlier else 0)
             one = replace(one, evidence=round(total, 2), suspect=suspect, confounded=confounded)
@@ -221,7 +237,34 @@ class Suspender:
         ):
             return replace(one, until_us=now_us, relapse_after_us=after_us)
         assert one.recovered_us is not None
-        return replace(one, until_us=now_us) if now_us - one.recovered_us >= LONGEST_WAIT_US else one
+        return (
+            replace(one, until_us=now_us)
+            if self._has_waited(one.recovered_us + LONGEST_WAIT_US, now_us)
+            else one
+        )
+
+    def _has_waited(self, until_us: int, now_us: int) -> bool:
+        """A watch that has only just taken over has yet to see how bad the harm is."""
+        return now_us >= max(until_us, (self.monitor.since_s + TESTED_S) * SECOND_US)
+
+    def _still_severe(self, one: Suspension, now_us: int) -> Suspension | None:
+        """What goes on of a suspension that has waited its longest. Treatment may have broken something."""
+        if (cell := self._cell(one)) is None or now_us < one.from_us + LONGEST_WAIT_US:
+            return None
+        monitor, covered, (row, column) = self.monitor, self.exposure.covered_by(one), cell
+        severe = covered & monitor.bad[:, column] & monitor.stays_severe[:, column]
+        limited = self.signals[column].limit is not None
+        if not severe.any() or (limited and not monitor.together_beyond_limit(covered, column)):
+            return None
+        return Suspension(
+            trip=one.trip,
+            from_us=now_us,
+            clusters=one.clusters if (severe == covered).all() else self._named(severe),
+            witness=self._clusters[row if severe[row] else self._busiest(severe)],
+            treated_us=now_us,  # So the end of the harm is no evidence, however soon it comes.
+            harmed_us=one.harmed_us,
+            suspect=one.suspect,
+        )
 
     def _has_rested(self, one: Suspension, earlier: list[Suspension], now_us: int) -> bool:
         backed_off = now_us - one.from_us >= evidence.backoff_us(one, earlier)
@@ -298,7 +341,7 @@ class Suspender:
     def _explained(self, one: Suspension, now_us: int) -> Suspension:
         """By harm that takes no notice of treatment, or by a longer time on treatment that did none."""
         if (cell := self._cell(one)) is None:
-            return one
+            return replace(one, suspect=False) if one.trip.lacks else one
         monitor, exposure, (row, column) = self.monitor, self.exposure, cell
         shared = not exposure.treated[row] and (monitor.suffering[:, column] & exposure.treated).any()
         if monitor.unaided[cell] and not shared:
@@ -318,8 +361,8 @@ class Suspender:
             if signal.limit is not None and not monitor.together_beyond_limit(treated, column):
                 continue
             reach = float(traffic[suffering].sum() / max(traffic[treated].sum(), 1e-300))
-            row = int(np.where(bad[:, column], traffic, -1).argmax())
-            if not (signal.is_traffic or signal.trip.infinite):
+            row = self._busiest(bad[:, column])
+            if not (signal.is_traffic or signal.trip.infinite or signal.trip.lacks):
                 if (signal.trip.metric, signal.sign) in judged:
                     continue  # By its limit. Evidence adds up only under one rule.
                 judged.add((signal.trip.metric, signal.sign))
@@ -334,6 +377,45 @@ class Suspender:
             if now_us - one.harmed_us >= self._patience_us(one, suspensions, (row, column), reach):
                 return replace(one, suspect=self._share(one) >= MUCH_TRAFFIC)
         return None
+
+    def _ignorance(self, suspensions: list[Suspension], now_us: int) -> Suspension | None:
+        """Where only treatment has shown a metric, and the schedule brings no control soon.
+
+        It leaves a limit the time to show that it was broken from the start.
+        """
+        monitor, exposure = self.monitor, self.exposure
+        unknown = monitor.bars.only_treated & monitor.bars.measured
+        if not (self.has_recalled and unknown.any() and now_us + LEARNING_US < self._experiment.end_us):
+            return None
+        due = exposure.treated & (now_us >= exposure.flipped_us + PLAIN_WITHIN_US) & ~monitor.bad.any(axis=1)
+        for signal, rows in zip(self.signals, (unknown & due[:, None]).T, strict=True):
+            if signal.trip != Trip(metric=signal.trip.metric, rule="twice_as_bad") or not rows.any():
+                continue
+            trip = replace(signal.trip, lacks="usual")
+            for one in (each for each in suspensions if each.trip == trip):
+                rows &= ~exposure.covered_by(one)
+            for row in np.flatnonzero(rows):
+                rows[row] = (
+                    exposure.scheduled_us(self._clusters[row], now_us, now_us + LEARNING_US) == LEARNING_US
+                )
+            if rows.any():
+                witness = self._busiest(rows)
+                return Suspension(
+                    trip=trip,
+                    from_us=now_us,
+                    clusters=self._named(rows),
+                    witness=self._clusters[witness],
+                    treated_us=int(exposure.flipped_us[witness]),
+                    harmed_us=now_us,
+                    suspect=False,
+                )
+        return None
+
+    def _busiest(self, rows: Flags) -> int:
+        return int(np.where(rows, self._traffic(), -1).argmax())
+
+    def _named(self, rows: Flags) -> tuple[str, ...]:
+        return tuple(self._clusters[row] for row in np.flatnonzero(rows))
 
     def _harmed_us(self, row: int, column: int, now_us: int) -> int:
         start_us, began_us = self._experiment.start_us, int(self.monitor.began_s[row, column] * SECOND_US)
@@ -352,7 +434,7 @@ class Suspender:
     def _scope(self, suffering: Flags, reach: float) -> tuple[str, ...]:
         """An incident in a few clusters does not interrupt the others."""
         most = reach > 0.5 and suffering.sum() > max(1, self.exposure.treated.sum() / 4)
-        return () if most else tuple(self._clusters[row] for row in np.flatnonzero(suffering))
+        return () if most else self._named(suffering)
 
     def _patience_us(
         self, one: Suspension, suspensions: list[Suspension], cell: tuple[int, int], reach: float

@@ -109,7 +109,7 @@ def with_open_harm_first(found: Results, history: History) -> Results:
     halted = history.halted_us is not None
     if found.running or history.halted_itself or found.verdict not in ("undecided", "withheld"):
         return found
-    if in_force := [one for one in history.suspensions if one.until_us is None]:
+    if in_force := [one for one in history.suspensions if one.until_us is None and one.trip.lacks != "usual"]:
         one, when = in_force[-1], " at the halt" if halted else " at its end"
     elif halted and (suspect := history.suspicion()):
         one, when = suspect, ""

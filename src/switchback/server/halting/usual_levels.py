@@ -20,7 +20,7 @@ from switchback.schedule.versions import History
 USUAL_LEVELS = "usual-levels/"
 STORE_EVERY_US = 5 * MINUTE_US
 GOOD_FOR_US = 60 * MINUTE_US
-"""Past this, the latest seals know better."""
+"""Past this, the latest seals know better, unless they may be of harm that has outlasted treatment."""
 _SCORES_GOOD_FOR_US = MINUTE_US
 MAX_BYTES = 1_000_000
 """Some 25,000 clusters times metrics. A larger experiment's next watch has only the seals."""
@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 
 
 class StoredLevels(msgspec.Struct, frozen=True, kw_only=True):
-    format: Literal[1, 2] = 2
+    format: Literal[1, 2, 3] = 3
     version: int
     """The number of the one whose clusters and signals these are."""
     at_us: int
@@ -54,7 +54,7 @@ class StoredLevels(msgspec.Struct, frozen=True, kw_only=True):
     def _unpacked(self, packed: bytes, suspender: Suspender, history: History) -> Floats:
         then = history.versions[self.version - 1].experiment
         values = np.frombuffer(zstandard.decompress(packed), "<f8")
-        signals = signals_of(then) if self.format == 2 else _in_first_format(signals_of(then))
+        signals = _in_format(self.format, signals_of(then))
         cells = Cells(then, suspender.exposure.version.experiment, signals)
         return cells.moved(values.reshape(-1, len(then.weights), len(signals)), np.nan)
 
@@ -63,8 +63,11 @@ def _packed(values: Floats) -> bytes:
     return zstandard.compress(values.astype("<f8").tobytes())
 
 
-def _in_first_format(signals: list[Signal]) -> list[Signal]:
-    """It has no level for invalid values, nor for the default rule beside a limit."""
+def _in_format(number: int, signals: list[Signal]) -> list[Signal]:
+    """2 has no level for `None`. Nor has 1, or for infinite values, or for the default rule beside a limit."""
+    signals = [each for each in signals if number > 2 or not each.trip.lacks]
+    if number > 1:
+        return signals
     limited = {(each.trip.metric, each.sign, "twice_as_bad") for each in signals if each.limit is not None}
     valid = (each for each in signals if not each.trip.infinite)
     return [each for each in valid if (each.trip.metric, each.sign, each.trip.rule) not in limited]
@@ -74,7 +77,8 @@ class UsualLevels:
     def __init__(self, meta: MetaStore) -> None:
         self._meta = meta
 
-    async def read(self, name: str, now_us: int) -> StoredLevels | None:
+    async def read(self, history: History, now_us: int) -> StoredLevels | None:
+        name = history.name
         if (
             entry := (await self._meta.transact(read=[USUAL_LEVELS + name])).entries.get(USUAL_LEVELS + name)
         ) is None:
@@ -84,7 +88,7 @@ class UsualLevels:
         except msgspec.DecodeError as error:  # As from a later release, during an upgrade.
             log.warning("what is usual for %s will be learned again: %s", name, error)
             return None
-        return stored if now_us - stored.at_us <= GOOD_FOR_US else None
+        return stored if now_us - stored.at_us <= GOOD_FOR_US or history.suspended(now_us) else None
 
     async def write(self, name: str, stored: StoredLevels) -> None:
         if len(value := msgspec.msgpack.encode(stored)) <= MAX_BYTES:

@@ -12,7 +12,7 @@ from switchback.analysis.halting.recent import RecentBlocks
 from switchback.analysis.halting.signals import Totals
 from switchback.analysis.halting.suspending import Suspender
 from switchback.errors import UnavailableError
-from switchback.ledger.fold import FIRST_MINUTES_US, infinities_of
+from switchback.ledger.fold import FIRST_MINUTES_US, infinities_of, presence_of
 from switchback.ledger.shards import cluster_of
 from switchback.ledger.totals import Minute
 from switchback.log.totals import read_totals
@@ -36,7 +36,6 @@ class Watched:
     """Of the version before, until it has recalled what is usual."""
     restored: bool = False
     """It has what the last watch stored."""
-    recalled: bool = False
     stored: tuple[int, tuple[int, ...]] = (0, ())
     """When its usual levels were last stored, and `Monitor.levels_known` then."""
     knows_start: bool = False
@@ -45,21 +44,21 @@ class Watched:
 
     async def read(self, reader: Reader, usual: UsualLevels, history: History, now_us: int) -> bool:
         """Return whether there were new seals."""
-        stored = None if self.recalled or self.earlier else await usual.read(history.name, now_us)
+        stored = None if self.suspender.has_recalled or self.earlier else await usual.read(history, now_us)
         if stored:  # At once, since the seals may take long to read.
             stored.give_to(self.suspender, history)
             if not self.restored:
                 stored.give_scores_to(self.suspender, history, now_us)
             self.restored = True
         news = await _add_seals(reader, self.recent, self.unread, now_us)
-        if not self.recalled:
+        if not self.suspender.has_recalled:
             await self._recall(reader, history, stored, now_us)
-        await self._ask_if_broken_before(reader, now_us)
+        await self._read_last_moments(reader, now_us)
         return news
 
     async def store_scores(self, usual: UsualLevels, name: str, now_us: int) -> None:
         """With the levels. The next `store_if_due` takes them away again, before they are out of date."""
-        if self.restored or self.recalled:
+        if self.restored or self.suspender.has_recalled:
             self.stored = 0, ()
             await usual.write(name, StoredLevels.of(self.suspender, now_us, with_scores=True))
 
@@ -88,15 +87,15 @@ class Watched:
             stored.give_to(suspender, history)
         if self.earlier:
             suspender.take_over(self.earlier)
-        self.recalled, self.earlier = True, None
+        suspender.has_recalled, self.earlier = True, None
 
-    async def _ask_if_broken_before(self, reader: Reader, now_us: int) -> None:
+    async def _read_last_moments(self, reader: Reader, now_us: int) -> None:
         """Once for an experiment, when every report from before its start has come."""
         age_us = now_us - self.recent.version.experiment.start_us
-        limited = any(signal.limit is not None for signal in self.suspender.signals)
-        if limited and BLUR_US <= age_us < FIRST_MINUTES_US and not self.knows_start:
-            self.suspender.broken_before = (await self._read_before(reader, now_us)).broke_limit()
-            self.knows_start = True
+        if BLUR_US <= age_us < FIRST_MINUTES_US and not self.knows_start:
+            before, bars = await self._read_before(reader, now_us), self.suspender.monitor.bars
+            bars.recall(before.typical() * bars.only_treated)
+            self.suspender.broken_before, self.knows_start = before.broke_limit(), True
 
     async def _read_before(self, reader: Reader, now_us: int) -> Before:
         version, rows = self.recent.version, self.suspender.exposure.rows
@@ -116,7 +115,12 @@ class Watched:
 def totals_of(minute: Minute) -> Totals:
     """Invalid values are not stored. But there were none of a metric that every measurement had."""
     totals = {name: (total.count, total.sum) for name, total in minute.metrics.items()}
-    return totals | {infinities_of(name): (n, 0.0) for name, (n, _) in totals.items() if n == minute.count}
+    least_present = {presence_of(name): (minute.count, n) for name, (n, _) in totals.items()}
+    return (
+        totals
+        | least_present
+        | {infinities_of(name): (n, 0.0) for name, (n, _) in totals.items() if n == minute.count}
+    )
 
 
 async def _add_seals(reader: Reader, recent: RecentBlocks, unread: dict[str, int], now_us: int) -> bool:
@@ -136,6 +140,7 @@ async def _add_seals(reader: Reader, recent: RecentBlocks, unread: dict[str, int
         for metric, (count, total, *_, invalid) in line.totals.items():
             excluded = kept.get(metric, (0, 0))
             kept[metric] = count + excluded[0], total + excluded[1]
+            kept[presence_of(metric)] = count + invalid, count
             if not invalid:  # A seal does not say which of those were infinite.
                 kept[infinities_of(metric)] = count, 0
         measurements = sum(sum(each[KEPT]) for each in (line.seal.confirmed, *line.seal.excluded.values()))
