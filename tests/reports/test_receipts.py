@@ -28,7 +28,7 @@ def halted_now(start_s=-100):
 
 def owing(roster, at_us=NOW + 30 * S):
     state = SimpleNamespace(roster=roster, callbacks=SimpleNamespace(live={}), at_us=at_us)
-    return unheard_in(state, "e", NOW).count
+    return unheard_in(state, "e", NOW, lambda _: ()).count
 
 
 @pytest.mark.parametrize("heard_s", [-200, -30, 0.5, 3])

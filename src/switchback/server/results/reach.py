@@ -7,16 +7,21 @@ dead node looks like a cut-off one.
 
 import shlex
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import suppress
+from functools import partial
 
 import msgspec
 
+from switchback.errors import FormatError
 from switchback.ledger.callbacks import SHARED
 from switchback.ledger.roster import RosterEntry
 from switchback.ledger.state import State
 from switchback.schedule.versions import History
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.results.by_cluster import NAMED_STREAMS
+from switchback.wire.batch import decode_batch
+from switchback.wire.messages import Send
 from switchback.wire.vouch import CacheState
 from switchback.wording.format import listed
 
@@ -108,11 +113,12 @@ def reach_of(shard: OwnedShard, halts: Iterable[History] = ()) -> Reach:
         list(_unconfirmed(state, shard.senders.by_stream)),
         list(_callback_troubles(state, shard.senders.by_stream)),
     )
+    waiting = partial(_waiting_receipts, shard)
     return Reach(
         *(state.cluster, owing, [], 0, [], unconfirmed, troubles),
         replaced=list(_replaced(state, shard.senders.by_stream)),
         unheard={
-            each.name: unheard_in(state, each.name, shard.halts_known_us.get(each.name, state.at_us))
+            each.name: unheard_in(state, each.name, shard.halts_known_us.get(each.name, state.at_us), waiting)
             for each in halts
             if state.cluster in each.clusters()
         },
@@ -120,7 +126,17 @@ def reach_of(shard: OwnedShard, halts: Iterable[History] = ()) -> Reach:
     )
 
 
-def unheard_in(state: State, halt: str, known_us: int) -> Unheard:
+def _waiting_receipts(shard: OwnedShard, stream: str) -> tuple[str, ...]:
+    """A receipt is true though its batch cannot be stored, as on a full disk."""
+    sender = shard.senders.by_stream.get(stream)
+    if sender and (last := next((each for each in reversed(sender.inbox) if isinstance(each, Send)), None)):
+        with suppress(FormatError):  # It is refused when its turn comes.
+            if (report := decode_batch(last.batch).cache) and report.node:
+                return report.node.halts
+    return ()
+
+
+def unheard_in(state: State, halt: str, known_us: int, waiting: Callable[[str], tuple[str, ...]]) -> Unheard:
     """No stream is born after it joins. So one that was born after `known_us` has had only halted grants."""
     applying = {  # Those are named as `Unconfirmed`.
         key for key, each in state.callbacks.live.items() if any(d.experiment == halt for d in each.duties)
@@ -128,21 +144,23 @@ def unheard_in(state: State, halt: str, known_us: int) -> Unheard:
     nodes = [
         entry.node
         for key, entry in state.roster.streams.items()
-        if entry.born_us <= known_us and _owes_receipt(entry, halt, state.at_us) and key not in applying
+        if entry.born_us <= known_us
+        and key not in applying
+        and _owes_receipt(entry, halt, state.at_us, partial(waiting, key))
     ]
     return Unheard(len(nodes), sorted(nodes)[:NAMED_STREAMS])
 
 
-def _owes_receipt(entry: RosterEntry, halt: str, now_us: int) -> bool:
+def _owes_receipt(entry: RosterEntry, halt: str, now_us: int, waiting: Callable[[], tuple[str, ...]]) -> bool:
     """A stream does not speak for its clone. An agent that has yet to report may be handing out arms."""
     if entry.cut_off_places and any(gap.to_us > now_us for gap in entry.gaps):
         return True
     if entry.ended_us is not None or entry.role not in ("app", "cache", "agent"):
         return False
     if (report := entry.report) is None:
-        return True
+        return halt not in waiting()
     hands_out_arms = entry.role != "agent" or report.serves_apps
-    return hands_out_arms and halt not in report.halts
+    return hands_out_arms and halt not in report.halts and halt not in waiting()
 
 
 def longest_lease_us(history: History) -> int:
