@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from switchback.analysis.halting.before import Before
 from switchback.analysis.halting.signals import REQUESTS
 from switchback.analysis.halting.suspending import Suspender
-from switchback.ledger.fold import infinities_of, presence_of
+from switchback.ledger.fold import infinities_of, presence_of, squares_of
 from switchback.ledger.totals import Minute, Total
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History
@@ -22,6 +22,14 @@ from tests.halting.watch_rig import plan
 from tests.schedule.world import T0, S
 
 BLOCK_S = 120
+
+
+def look(suspender, history, totals, second, passed_s):
+    reading = np.array([[each.read(totals, passed_s) for each in suspender.signals]], float).transpose(
+        2, 0, 1
+    )
+    scatter = np.array([[each.scatter(totals) for each in suspender.signals]], float)
+    return suspender.look(history, reading, T0 + second * S, scatter=scatter)
 
 
 def suspension(metric, draw, stray=None, restart_s=None, seed=0, before=None, **changes):
@@ -49,12 +57,12 @@ def suspension(metric, draw, stray=None, restart_s=None, seed=0, before=None, **
                 totals[name] = len(valid), valid.sum()
                 totals[infinities_of(name)] = len(valid) + infinite, infinite
                 totals[presence_of(name)] = len(values), len(valid) + infinite
+                totals[squares_of(name)] = len(valid), valid @ valid
             totals[REQUESTS] = 1000, 0
         if second == restart_s:
             stored, suspender = StoredLevels.of(suspender, now_us), Suspender(history.versions[0], now_us)
             stored.give_to(suspender, history)
-        reading = np.array([[each.read(totals, 5) for each in suspender.signals]], float).transpose(2, 0, 1)
-        if found := suspender.look(history, reading, now_us).suspensions:
+        if found := look(suspender, history, totals, second, 5).suspensions:
             return second - flip_s, found[0].trip
     return None
 
@@ -198,7 +206,6 @@ def lumps(random, _):
     return random.normal(1500, 150, 1000) * (random.random(1000) < 1 / 1500)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bad lumps look like incidents")
 def test_a_cost_that_is_nearly_always_zero_suspends_nothing():
     assert not any(suspension(Metric("lower"), lumps, seed=seed) for seed in range(30))
 
@@ -264,3 +271,46 @@ def test_a_mean_that_comes_in_batches_breaks_no_limit_that_it_keeps():
         return 3000 * (np.arange(1000) == 0) * (next(reports) % 3 == 0)
 
     assert not suspension(Metric("higher", halt_below=0.7), rows, auto_halt=False)
+
+
+def test_the_wait_for_a_first_batch_halts_nothing():
+    """One request in 4,000 has all of it, and the first comes just after treatment is withdrawn."""
+    history = History.begin(plan("e", 0, {"x": Metric("higher", halt_below=0.2)}))
+    suspender = Suspender(history.versions[0], T0)
+    for second in range(10, 900, 10):
+        total = 4000.5 * (second % 40 == 30)
+        totals = {"x": (1000, total), squares_of("x"): (1000, total**2)}
+        suspensions, trip = look(suspender, history, totals, second, 10)
+        history = replace(history, suspensions=suspensions)
+        assert not trip
+    assert [bool(one.until_us) for one in suspensions] == [True]
+
+
+@pytest.mark.parametrize(("metric", "times"), [(Metric("lower"), 10), (Metric("lower", halt_above=2), 8)])
+def test_many_more_lumps_of_a_cost_suspend(metric, times):
+    def draw(random, treated):
+        return sum(lumps(random, treated) for _ in range(times if treated else 1))
+
+    assert all(suspension(metric, draw, seed=seed) for seed in range(10))
+
+
+@pytest.mark.parametrize("on_control", [0, 0.0001])
+@pytest.mark.parametrize(("timed_out", "within_s"), [(0.005, 60), (0.1, 40)])
+def test_a_few_requests_that_time_out_are_harm_and_no_lumps(on_control, timed_out, within_s):
+    def draw(random, treated):
+        return np.where(share(on_control, timed_out)(random, treated), 30_000, random.exponential(20, 1000))
+
+    assert all(suspension(Metric("lower"), draw, seed=seed)[0] <= within_s for seed in range(5))
+
+
+@pytest.mark.parametrize("harmed", [0, 5])
+@pytest.mark.parametrize("strays_at", [(9, 10, 11), (0, 5, 11), range(0, 12, 3)], ids=str)
+def test_a_few_values_on_the_good_side_do_not_make_a_metric_pass_for_lumps(harmed, strays_at):
+    reports = itertools.count()
+
+    def draw(random, treated):
+        return level(100, harmed)(random, treated) + 1e8 * (np.arange(1000) == 0) * (
+            next(reports) in strays_at
+        )
+
+    assert 0 < suspension(Metric("higher", halt_below=50), draw)[0] <= 90

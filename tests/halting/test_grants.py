@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from switchback.clock import Fix, Interval
-from switchback.ledger.fold import infinities_of, presence_of
+from switchback.ledger.fold import infinities_of, presence_of, squares_of
 from switchback.node.stamper import GrantState, decide
 from switchback.schedule import changes
 from switchback.schedule.versions import History, Suspension, Trip
@@ -86,3 +86,14 @@ def test_running_totals_count_infinite_values_and_not_absent_ones():
     count, parts = driver.ledger.running_totals()[infinities_of("x")]
     assert (count, sum(parts)) == (4, 3)
     assert driver.ledger.running_totals()[presence_of("x")] == (5, [4])
+
+
+def test_running_totals_have_the_squares_of_values_and_an_absurd_one_hides_no_later_ones():
+    driver = Driver()
+    driver.open(0)
+    driver.join("s")
+    driver.at(20).send("s", 20, rows([stamp(0)], [1, 2], [1e99, 0.1]))
+    _, before = driver.ledger.running_totals()[squares_of("x")]
+    driver.at(30).send("s", 30, rows([stamp(0)], [21, 22, 23, 24], [0, 1, -3, 1500.3]))
+    count, after = driver.ledger.running_totals()[squares_of("x")]
+    assert (count, math.fsum([*after, *(-part for part in before)])) == (6, 1 + 9 + 1472**2)

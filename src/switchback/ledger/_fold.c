@@ -343,26 +343,38 @@ static PyObject *Sums_summary(Sums *self, PyObject *args) {
     return summary_of(&self->pieces[index]->columns[column], self->pieces[index]->rows);
 }
 
+/* Each value counts as its bucket's edge. That has so few bits that the sum is exact. */
+static double squares_of(const Octave *octave) {
+    uint64_t steps = 0, bits = octave->top_bits << MANTISSA_BITS;
+    for (uint64_t step = 0; step < BUCKETS; step++) {
+        steps += octave->counts[step] * (BUCKETS + step) * (BUCKETS + step);
+    }
+    double first;
+    memcpy(&first, &bits, sizeof first);
+    return (double)steps * (first / BUCKETS) * (first / BUCKETS);
+}
+
 static PyObject *Sums_total(Sums *self, PyObject *argument) {
     Py_ssize_t column = PyLong_AsSsize_t(argument), valid = 0, past_limit = 0;
     if (column < 0 || column >= PyBytes_GET_SIZE(self->widths)) {
         return PyErr_Format(PyExc_ValueError, "there is no such column");
     }
-    PyObject *parts = PyList_New(0);
-    bool sound = parts;
+    PyObject *parts = PyList_New(0), *squares = PyList_New(0);
+    bool sound = parts && squares;
     for (Py_ssize_t index = 1; index <= cut_count(self); index++) {
         past_limit += self->pieces[index] ? self->pieces[index]->columns[column].past_limit : 0;
         for (int chain = 0; self->pieces[index] && chain < CHAINS; chain++) {
             const Octave *octave = self->pieces[index]->columns[column].chains[chain];
             for (; octave; octave = octave->next) {
-                sound = sound && append_sums(parts, octave);
+                sound = sound && append_sums(parts, octave) && append(squares, PyFloat_FromDouble(squares_of(octave)));
                 for (int step = 0; step < BUCKETS; step++) {
                     valid += octave->counts[step];
                 }
             }
         }
     }
-    PyObject *total = sound ? Py_BuildValue("nOn", valid, parts, past_limit) : NULL;
+    PyObject *total = sound ? Py_BuildValue("nOnO", valid, parts, past_limit, squares) : NULL;
+    Py_XDECREF(squares);
     Py_XDECREF(parts);
     return total;
 }

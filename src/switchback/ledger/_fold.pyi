@@ -28,6 +28,6 @@ class Sums:
     def summary(self, piece: int, column: int, /) -> tuple[int, int, list[float], dict[int, int]]:
         """The fields of a `values.Summary`."""
 
-    def total(self, column: int, /) -> tuple[int, list[float], int]:
-        """Over all pieces after the first cut: the number of valid values, floats that add up to them, and
-        the number past `limit`."""
+    def total(self, column: int, /) -> tuple[int, list[float], int, list[float]]:
+        """Over all pieces after the first cut: the number of valid values, floats that add up to them, the
+        number past `limit`, and floats that add up to their squares, less up to a sixteenth."""

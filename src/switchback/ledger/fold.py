@@ -34,7 +34,7 @@ RunningTotals = dict[str, tuple[int, list[float]]]
 """By metric: a count of valid values, and floats that add up to their sum exactly. See `infinities_of`."""
 Kinds = frozenset[tuple[str, ...]]
 """The sets of metrics that measurements have had together."""
-_MOST_KINDS, _MOST_TOTALS = 256, 3 * MAX_METRICS
+_MOST_KINDS, _MOST_TOTALS = 256, 4 * MAX_METRICS
 OPENING_US = 5 * SECOND_US
 """The first moment of an experiment."""
 FIRST_MINUTES_US = 180 * SECOND_US
@@ -49,6 +49,11 @@ def infinities_of(metric: str) -> str:
 def presence_of(metric: str) -> str:
     """In totals, a flag that is 1 for each value, and 0 for each `None`."""
     return f"{MARK}present {metric}"
+
+
+def squares_of(metric: str) -> str:
+    """In totals, about the square of each valid value."""
+    return f"{MARK}squared {metric}"
 
 
 def add_total(totals: RunningTotals, name: str, count: int, parts: Iterable[float] = ()) -> None:
@@ -156,8 +161,9 @@ class Fold:
                     or name in added
                     or (len(added) < _MOST_TOTALS and not name.startswith(MARK))
                 ):
-                    valid, parts, infinite = sums.total(column)
+                    valid, parts, infinite, squares = sums.total(column)
                     add_total(added, name, valid, parts)
+                    add_total(added, squares_of(name), valid, squares)
                     add_total(added, infinities_of(name), valid + infinite, [float(infinite)])
                     add_total(added, presence_of(name), rows, [float(valid + infinite)])
         return added

@@ -12,7 +12,7 @@ import numpy as np
 
 from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.signals import Flags, Floats, Signal, over
-from switchback.analysis.halting.strays import Lumps, OddLooks
+from switchback.analysis.halting.strays import MOST_STRAYS, Lumps, OddLooks
 from switchback.analysis.halting.tally import ALIKE
 from switchback.analysis.halting.traffic import Traffic
 
@@ -60,7 +60,7 @@ class Bars:
         self.is_share = np.broadcast_to(~self.traffic, shape).copy()
         self._signed, self._by_peers = np.zeros(shape, bool), np.zeros(shape, bool)
         self._no_shares, self._negative, self._wild = OddLooks(shape), OddLooks(shape), OddLooks(shape)
-        self._lumps = Lumps(shape)
+        self._lumps = Lumps(shape, self.sign < 0)
         self._pending_negative, self._harmed = np.zeros(shape), np.zeros(shape, bool)
         self._to_twice = np.full(shape, np.nan)
         """From what is usual to twice as bad."""
@@ -90,6 +90,17 @@ class Bars:
         return np.asarray(self._sums[2] >= LEAST_MEASUREMENTS)
 
     @property
+    def lump(self) -> Floats:
+        """Its size. Flags have none, and nor has a metric whose values cancel."""
+        size = self._lumps.size
+        return np.asarray(size * ((size > 1) | ~self.is_share) * ~self._signed)
+
+    @property
+    def is_lumpy(self) -> Flags:
+        """It is a good thing, and most of it comes from a few of the measurements."""
+        return np.asarray((self.sign < 0) & (self.lump > MOST_EVENTS * self.bar) & (self.bar > 0))
+
+    @property
     def unwatched(self) -> Flags:
         """Nothing is twice as bad as a level that is often negative, or that control has yet to show."""
         return np.asarray((self._signed & np.isnan(self.limit)) | (self._infinite & np.isnan(self.bar)))
@@ -117,18 +128,20 @@ class Bars:
         self.only_treated &= ~known
         self._no_shares.assume_common(~cells.moved(old.is_share, True))
         self._negative.assume_common(cells.moved(old._signed, False))
+        self._lumps.assume(cells.moved(old._lumps.size, 0))
         self._set_kinds()
 
     def levels(self) -> Floats:
         """All that it has learned, by part, cluster and signal."""
         rest = self._untreated_s, self.lowered, self.is_share, self._signed, self.only_treated
-        return np.concatenate([self._sums, self._former, rest])
+        return np.concatenate([self._sums, self._former, rest, [self._lumps.size]])
 
     def restore(self, levels: Floats) -> None:
         """From `levels`. A cell of which they know nothing stays as it is."""
         known = levels[1] > 0
         self._sums[:, known], self._former[:, known] = levels[:4, known], levels[4:8, known]
-        untreated_s, lowered, is_share, signed, only_treated = levels[8:]
+        untreated_s, lowered, is_share, signed, only_treated = levels[8:13]
+        self._lumps.assume(levels[13:].sum(axis=0))  # Older formats have none.
         self._untreated_s[known], self.lowered[known] = untreated_s[known], lowered[known]
         self._no_shares.assume_common(is_share == 0)
         self._negative.assume_common(signed == 1)
@@ -137,18 +150,19 @@ class Bars:
         self._pending[:, known] = 0
 
     def set_for(
-        self, reading: Floats, treated: Flags, calm: Flags, traffic: Traffic, passed_s: float
+        self, reading: Floats, scatter: Floats, treated: Flags, calm: Flags, traffic: Traffic, passed_s: float
     ) -> None:
         """`treated` is by cluster."""
         self._note_shares(reading, passed_s)
         self._tainted |= self.only_treated & self.learned & ~treated[:, None]
         self.only_treated &= treated[:, None] | (reading[2] <= 0)
-        self._lumps.add(reading, ~treated[:, None], self.only_treated, passed_s)
+        self._lumps.add(scatter, reading[0], treated[:, None] & (self._excess(reading) > 0))
         total, divisor, _, squares = self._sums
         usual = over(total, divisor * self.measured)
         usual[:, self.traffic] = traffic.usual[:, None]
         noise = np.sqrt(np.maximum(squares, self.is_share * np.minimum(total, divisor - total).clip(1)))
-        noise = np.maximum(noise, np.sqrt(np.abs(total) * self._lump()))
+        unlearned = MOST_STRAYS * self.lump * (self.sign > 0)
+        noise = np.maximum(noise, unlearned / 2 + np.sqrt((np.abs(total) + unlearned) * self.lump))
         lenient = np.where(self.traffic, usual, usual + self.sign * 2 * over(noise, divisor))
         self._factor[:] = FACTOR
         self._factor[:, self.traffic] = traffic.factor[:, None]
@@ -170,15 +184,16 @@ class Bars:
     def is_worse(self, levels: Floats, than: Floats, factor: float) -> Flags:
         return np.asarray(self.sign * (levels - self._raised(than, factor)) > 0)
 
-    def events_beyond(self, reading: Floats) -> Floats:
+    def events_beyond(self, reading: Floats, scatter: Floats) -> Floats:
         """How far the reading is past the bar, in failed requests or what is worth as much in its noise."""
         by_noise = over(over(self._sums[3], self._sums[1]), self.gap)
         to_twice = np.abs(self._raised(self.limit, FACTOR) - self.limit)
         single = np.where(self.is_share, 1, to_twice * self._divisor_of_one(reading))
         most = np.maximum(to_twice * reading[1] / PLAIN_EVENTS, MOST_EVENTS * single)
         event = np.fmin(np.fmax(self._event(reading), by_noise), most)
-        event = np.fmax(np.fmax(event, self._lump()), 1e-100)
-        return np.asarray(self.sign * (reading[0] - self.bar * reading[1]) / event)
+        excess = self._excess(reading)
+        own_lump = over(scatter * (excess > 0), np.fmax(np.abs(reading[0]), np.abs(self.usual) * reading[1]))
+        return np.asarray(excess / np.fmax(np.fmax(event, own_lump), self.lump.clip(1e-100)))
 
     def without_strays(self, reading: Floats) -> Floats:
         """A total and its divisor. One far too good would outweigh any harm for long after."""
@@ -232,6 +247,7 @@ class Bars:
         self._better_s = (self._better_s + passed_s) * (better & (self._better[2] > 0))
         self._better = (self._better + reading) * better
         replaced = heard & (self._better_s >= BETTER_S) & (self._better[2] >= 5 * LEAST_MEASUREMENTS)
+        replaced &= self.sign * (usual * self._better[1] - self._better[0]) >= MOST_EVENTS * self.lump
         if replaced.any():
             lowered = replaced & ~self.lowered & self.is_worse(usual, over(*self._better[:2]), FACTOR)
             self._former[:, lowered], self.lowered[lowered] = self._sums[:, lowered], True
@@ -241,6 +257,9 @@ class Bars:
             self._tainted &= ~replaced
         self.lowered &= ~(untreated & calm & (self._untreated_s > DOUBTED_S))
         return np.asarray(undone)
+
+    def _excess(self, reading: Floats) -> Floats:
+        return np.asarray(self.sign * (reading[0] - self.bar * reading[1]))
 
     def _raised(self, levels: Floats, factor: Floats | float) -> Floats:
         return np.asarray(levels + self._times_as_bad(np.abs(levels), factor) - np.abs(levels))
@@ -276,13 +295,7 @@ class Bars:
     def _event(self, reading: Floats) -> Floats:
         gap = np.fmin(self.gap, np.abs(self.bar - self.usual))
         single = np.where(self.is_share, 1, 2 * gap * self._divisor_of_one(reading))
-        return np.where((lump := self._lump()) > 0, np.fmax(single, lump), single)
-
-    def _lump(self) -> Floats:
-        """Its size, for a good thing. A bad one that comes in lumps looks like a run of incidents."""
-        is_good = (self.sign < 0) & ~self.traffic
-        level = np.fmax(np.abs(self.usual), np.abs(self.bar))
-        return np.asarray(np.fmax(level * self._lumps.apart * is_good, 0))
+        return np.where((lump := self.lump) > 0, np.fmax(single, lump), single)
 
     def _divisor_of_one(self, reading: Floats) -> Floats:
         """Measurement. A ratio's total failure has none, and takes the usual one."""

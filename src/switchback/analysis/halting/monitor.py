@@ -242,8 +242,8 @@ class Monitor:
         self.bad[row, column], self._score_s[row, column] = True, self._full_s[row, column]
         self.began_s[row, column], self.last_bad_s[row, column] = began_s, self._looked_s
 
-    def look(self, reading: Floats, now_s: float, treated: Flags, flipped_s: Floats) -> None:
-        """`reading` is by part, cluster and signal: see `Signal.read`. The rest is by cluster."""
+    def look(self, reading: Floats, scatter: Floats, now_s: float, treated: Flags, flipped_s: Floats) -> None:
+        """`reading` is by part, cluster and signal: see `Signal`. The last two are by cluster."""
         passed_s, self._looked_s = max(now_s - self._looked_s, 0), now_s
         heard = reading[2] > 0
         self.treated_s += passed_s * treated
@@ -256,13 +256,13 @@ class Monitor:
         self._while_treated[:, treated] *= np.exp(-passed_s / FLICKER_S)
         self._while_treated[:, treated] += plausible[:, treated]
         settled = (~treated & (now_s - flipped_s >= SETTLED_S))[:, None]
-        self.bars.set_for(reading, treated, self.calm, self.traffic, passed_s)
+        self.bars.set_for(reading, scatter, treated, self.calm, self.traffic, passed_s)
         self._accept(settled)
 
         requests, worked_s = self._of_traffic(reading[:2])
         self.traffic.hear(requests, worked_s)
         self._full_s = np.where(self.bars.traffic & ~self.bad, self.traffic.score_s[:, None], self._full_s)
-        self._score_s = (self._score_s + self._credit_s(reading)).clip(0, self._full_s)
+        self._score_s = (self._score_s + self._credit_s(reading, scatter)).clip(0, self._full_s)
         self._score_s[self.bars.unwatched | (now_s < self._absent_untreated_s + SPELLS_S)] = 0
         missing_s = worked_s - over(requests * self._slowdown(), self._of_traffic(self.bars.bar))
         self._unexplained_s = (self._unexplained_s + np.nan_to_num(missing_s)).clip(0, self.traffic.score_s)
@@ -302,9 +302,9 @@ class Monitor:
     def _beyond(self, bar: Floats) -> Floats:
         return np.asarray(self.bars.sign * (self._level - bar))
 
-    def _credit_s(self, reading: Floats) -> Floats:
+    def _credit_s(self, reading: Floats, scatter: Floats) -> Floats:
         bars, most_s = self.bars, np.minimum(self._quiet_s, MOST_CREDIT_S)
-        credit_s = (FULL_S / FULL_EVENTS * bars.events_beyond(reading)).clip(-most_s, most_s)
+        credit_s = (FULL_S / FULL_EVENTS * bars.events_beyond(reading, scatter)).clip(-most_s, most_s)
         # A limit is on the mean, so harm that comes and goes adds up for as long as that is past it.
         adds_up = ~np.isnan(bars.limit) & ~self.bad & (self._beyond(bars.bar) > 0)
         credit_s = np.where(adds_up, credit_s.clip(0), credit_s)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from switchback.ledger.fold import infinities_of, presence_of
+from switchback.ledger.fold import infinities_of, presence_of, squares_of
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.versions import Trip
 from switchback.wire.labels import MARK
@@ -23,6 +23,12 @@ Totals = Mapping[str, tuple[float, float]]
 
 def over(top: Floats, bottom: Floats) -> Floats:
     return np.divide(top, bottom, out=np.full_like(top, np.nan), where=bottom > 0)
+
+
+def lower_median(values: Floats) -> Floats:
+    """Along the last axis, of what is not NaN."""
+    known = np.count_nonzero(values == values, axis=-1, keepdims=True)
+    return np.take_along_axis(np.sort(values), (known - 1) // 2, axis=-1)[..., 0]
 
 
 class Signal(NamedTuple):
@@ -56,6 +62,12 @@ class Signal(NamedTuple):
             below, divisor = totals.get(self.bottom, (0, 0))
             return total, divisor, below or _NO_DENOMINATOR * bool(count)
         return total, count, count
+
+    def scatter(self, totals: Totals) -> float:
+        """The squared distances of its values from their mean, in all. 0 if that is not known."""
+        (count, total), (below, _) = totals.get(self.top, (0, 0)), totals.get(self.bottom, (0, 0))
+        _, squares = totals.get(squares_of(self.top), (0, 0))
+        return 0 if self.is_traffic else max(squares - total**2 / max(count, below, 1), 0)
 
 
 def signals_of(experiment: Experiment) -> list[Signal]:

@@ -6,18 +6,19 @@ says nothing about the metric until odd looks of its kind keep coming.
 Arrays are by cluster and signal.
 """
 
+import math
+
 import numpy as np
 
-from switchback.analysis.halting.signals import Flags, Floats, over
+from switchback.analysis.halting.signals import Flags, Floats, lower_median
 
 LEAST_ODD = 2.5
 """Three, of which the first have faded a little."""
+MOST_STRAYS = math.floor(LEAST_ODD)
 LEAST_ODD_SHARE = 0.02
 MOST = 0.6
 REMEMBERED_S = 3600
 FIRST_LOOKS = 12
-STEADY = 0.25
-"""Of a look's level. The one before is like it if it is within this."""
 
 
 def are_common(odd: Floats | int, among: Floats | int) -> Flags:
@@ -37,11 +38,6 @@ class OddLooks:
         return np.asarray(self._odd > MOST * self._looks)
 
     @property
-    def share(self) -> Floats:
-        """As if one more look had been plain, so it is under 1."""
-        return np.asarray(self._odd / (self._looks + 1))
-
-    @property
     def are_first(self) -> Flags:
         return np.asarray(self._looks < FIRST_LOOKS)
 
@@ -57,31 +53,28 @@ class OddLooks:
 class Lumps:
     """A mean that is nearly always 0 rests on its few other values, however many requests there are.
 
-    If a share p of its looks are empty, a look holds about -ln(p) such lumps. An outage also gives empty
-    looks, but in one run. So p is no more than the share of the other looks that such a run follows. And a
-    few lumps are never steady, so a metric has none if most of its other looks are like the one before.
+    A look's scatter over its total is the size of such a lump, and about 0 if its values are alike.
     """
 
-    def __init__(self, shape: tuple[int, int]) -> None:
-        self._empty, self._runs, self._steady = OddLooks(shape), OddLooks(shape), OddLooks(shape)
-        self._divisor, self._looks = np.zeros((2, *shape))
-        self._level = np.full(shape, np.nan)
-        self.apart = np.zeros(shape)
-        """How much of a reading's divisor there is to each lump. 0 if it has none."""
+    def __init__(self, shape: tuple[int, int], is_good: Flags) -> None:
+        self._is_good = is_good
+        self._latest = np.full((*shape, FIRST_LOOKS), np.nan)
+        """The sizes in looks that had any total."""
+        self.size = np.zeros(shape)
+        """The middle one, once they cannot all be strays. A good thing has the benefit of its very first."""
 
-    def add(self, reading: Floats, untreated: Flags, only_treated: Flags, passed_s: float) -> None:
-        """Treatment's looks count only until control has run, and its runs only once they have ended."""
-        heard = reading[1] > 0
-        empty, filled = heard & (reading[0] == 0), heard & (reading[0] != 0)
-        counts = heard & (untreated | only_treated)
-        before, self._level = self._level, np.where(heard, over(*reading[:2]), self._level)
-        runs = np.where(untreated, empty & (np.abs(before) > 0), filled & (before == 0))
-        steady = np.abs(self._level - before) < STEADY * np.abs(self._level)
-        self._steady.add(steady & counts, filled & counts & ~np.isnan(before), passed_s)
-        self._empty.add(empty & counts, counts, passed_s)
-        self._runs.add(runs & counts, filled & counts, passed_s)
-        kept = np.where(counts, np.exp(-passed_s / REMEMBERED_S), 1)
-        self._divisor, self._looks = self._divisor * kept + reading[1] * counts, self._looks * kept + counts
-        share = np.minimum(self._empty.share, self._runs.share) * ~self._steady.most
-        lumps = -np.log(share, out=np.zeros_like(share), where=share > 0)
-        self.apart = np.fmax(over(self._divisor, self._looks * lumps), 0)
+    @property
+    def _is_known(self) -> Flags:
+        return np.asarray(self._latest[..., MOST_STRAYS] >= 0)
+
+    def add(self, scatter: Floats, totals: Floats, may_be_harm: Flags) -> None:
+        """What may be harm counts only until a size is known."""
+        cells = (totals != 0) & ~(may_be_harm & self._is_known)
+        self._latest[cells, 1:] = self._latest[cells, :-1]
+        self._latest[cells, 0] = scatter[cells] / np.abs(totals[cells])
+        self.size = np.fmax(lower_median(self._latest), 0) * (self._is_good | self._is_known)
+
+    def assume(self, sizes: Floats) -> None:
+        """On the word of an earlier watch."""
+        known = sizes > 0
+        self._latest[known], self.size[known] = sizes[known, None], sizes[known]

@@ -99,9 +99,14 @@ class Suspender:
         self._latest_us = at_us
 
     def look(
-        self, history: History, reading: Floats, now_us: int, neighbours: Sequence[History] = ()
+        self,
+        history: History,
+        reading: Floats,
+        now_us: int,
+        neighbours: Sequence[History] = (),
+        scatter: Floats | None = None,
     ) -> Decision:
-        """`reading` is what `Monitor.look` takes. A decision that is not stored is made again."""
+        """`Monitor.look` takes `reading` and `scatter`. A decision that is not stored is made again."""
         exposure, self._neighbours = self.exposure, neighbours
         exposure.advance(history, now_us)
         for one in history.suspended(now_us):
@@ -110,7 +115,10 @@ class Suspender:
                 self.monitor.assume_bad(*cell, one.harmed_us / SECOND_US)
         crept = {one.trip for one in history.suspensions if _may_creep_back(one)}
         self.monitor.bars.wary[:] = [signal.trip in crept for signal in self.signals]
-        self.monitor.look(reading, now_us / SECOND_US, exposure.treated, exposure.flipped_us / SECOND_US)
+        scatter = np.zeros_like(reading[0]) if scatter is None else scatter
+        self.monitor.look(
+            reading, scatter, now_us / SECOND_US, exposure.treated, exposure.flipped_us / SECOND_US
+        )
         suspensions, narrowed = list(history.suspensions), list[Suspension]()
         for index, one in enumerate(suspensions):
             if one.until_us is None:
@@ -327,7 +335,7 @@ class Suspender:
     def _broke_limit_from_the_start(self, one: Suspension, cell: tuple[int, int]) -> bool:
         """An experiment starts only once, so harm that comes with it and goes with it is no coincidence.
 
-        That is unless it was there before, or control had it too.
+        That is unless it was there before, or control had it too, or it was only the wait for a first lump.
         """
         start_us, column = self._experiment.start_us, cell[1]
         from_the_start = one.harmed_us <= start_us and one.from_us <= start_us + FIRST_MINUTES_US
@@ -336,7 +344,7 @@ class Suspender:
         if one.from_us - max(start_us, self.monitor.since_s * SECOND_US) > PLAIN_WITHIN_US:
             return False
         on_control = np.isfinite(self.monitor.untreated_spell_s[self.monitor.treated_s == 0, column]).any()
-        return not (on_control or self.broken_before[cell])
+        return not (on_control or self.broken_before[cell] or self.monitor.bars.is_lumpy[cell])
 
     def _explained(self, one: Suspension, now_us: int) -> Suspension:
         """By harm that takes no notice of treatment, or by a longer time on treatment that did none."""

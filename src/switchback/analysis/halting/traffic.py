@@ -12,7 +12,7 @@ Arrays are by cluster, and rates are requests a second. NaN stands for what is n
 import numpy as np
 from numpy.typing import NDArray
 
-from switchback.analysis.halting.signals import Flags, Floats, over
+from switchback.analysis.halting.signals import Flags, Floats, lower_median, over
 
 FACTOR, VANISHED_FACTOR = 1 / 0.7, 4
 """The bar is well above half, so that losing half shows soon. For restless traffic it sinks to a quarter."""
@@ -129,7 +129,7 @@ class Traffic:
 
     def _expected(self) -> Floats:
         def level(first: int, bins: int) -> Floats:
-            return _median(self._bins[:, first : first + bins])
+            return lower_median(self._bins[:, first : first + bins])
 
         recent, hour, before = level(0, RECENT), level(0, HOUR), level(HOUR, HOUR)
         moved = over(level(DAY - RECENT, 2 * RECENT), level(DAY + HOUR, HOUR))
@@ -140,12 +140,6 @@ class Traffic:
     def _by_noise(self) -> Floats:
         """The factor, from how far traffic wanders in ten minutes, apart from its trend."""
         bends = np.diff(np.log(self._bins[:, 1::5].clip(1e-9)), 2)
-        sigma = 0.8 * _median(np.abs(bends))
+        sigma = 0.8 * lower_median(np.abs(bends))
         sigma[np.count_nonzero(bends == bends, axis=1) < LEAST_BENDS] = 0
         return np.asarray(np.exp((RESTLESS_SIGMAS * sigma).clip(np.log(FACTOR), np.log(VANISHED_FACTOR))))
-
-
-def _median(rows: Floats) -> Floats:
-    """The lower one, of what is known."""
-    known = np.count_nonzero(rows == rows, axis=1)
-    return np.asarray(np.sort(rows, axis=1)[np.arange(len(rows)), (known - 1) // 2])

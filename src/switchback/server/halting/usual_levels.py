@@ -64,7 +64,7 @@ def _packed(values: Floats) -> bytes:
 
 
 def _in_format(number: int, signals: list[Signal]) -> list[Signal]:
-    """2 has no level for `None`. Nor has 1, or for infinite values, or for the default rule beside a limit."""
+    """2 lacks the share of `None`. 1 also lacks infinite values, and the default rule beside a limit."""
     signals = [each for each in signals if number > 2 or not each.trip.lacks]
     if number > 1:
         return signals
