@@ -11,13 +11,16 @@ from switchback.analysis.halting.tally import Tally
 from verification.calibration.suites.halting import FIVE_MINUTES, THREE_HOURS, _daily
 from verification.calibration.suites.halting_world import DAY_S, HOUR_S, Fleet, Harm, run
 
+TWO_SPELLS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a halt needs several spells at the bar"
+)
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a halt needs several spells at the bar")
+
 @pytest.mark.parametrize(
     "harm",
     [
-        Harm("hang", 1, THREE_HOURS, shared=True, ramp_s=HOUR_S),
-        Harm("slow", 3, THREE_HOURS, shared=True, ramp_s=HOUR_S),
+        pytest.param(Harm("hang", 1, THREE_HOURS, shared=True, ramp_s=HOUR_S), marks=TWO_SPELLS),
+        pytest.param(Harm("slow", 3, THREE_HOURS, shared=True, ramp_s=HOUR_S), marks=TWO_SPELLS),
         Harm("slow", 3, heals_s=FIVE_MINUTES),
     ],
     ids=["a-creeping-hang", "a-creeping-slowdown", "a-slowdown-that-heals-slowly"],

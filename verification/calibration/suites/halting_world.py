@@ -150,6 +150,7 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
     shown = calm = np.array([np.zeros(count), np.ones(count), np.ones(count)])
     now_s = changed_s = harm_s = spell_s = first_s = suspended_s = 0.0
     block = edge = -1
+    coming, present = sorted(incidents, key=lambda each: -each.from_s), list[Incident]()
 
     def outcome(halted: bool) -> Outcome:
         suspect = history.suspicion() is not None
@@ -186,10 +187,11 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
         flipped_s[treated != (treated := (arms[:, block] == 1) & np.logical_not(off))] = now_s
         if edge != (edge := bisect_right(edges_s, now_s)):
             outside = calm.copy()
-            for each in incidents:
-                if each.from_s <= now_s < each.to_s:
-                    outside[0, each.clusters] += each.errors
-                    outside[1:, each.clusters] *= ((each.slower,), (each.traffic,))
+            while coming and coming[-1].from_s <= now_s:
+                present.append(coming.pop())
+            for each in (present := [each for each in present if now_s < each.to_s]):
+                outside[0, each.clusters] += each.errors
+                outside[1:, each.clusters] *= ((each.slower,), (each.traffic,))
         state = outside.copy()
         felt = wear.felt(treated) if wear else calm[0]
         if harm := fleet.harm:

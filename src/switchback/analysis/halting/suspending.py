@@ -75,6 +75,8 @@ class Suspender:
         self.has_recalled = False
         """It has been given all that is stored of what is usual."""
         self._neighbours: Sequence[History] = ()
+        self._is_near_halt = False
+        """A suspension has evidence enough, and is in its last calm. No other resumes meanwhile."""
         self._latest_us = 0
         """The start of the latest suspension that the monitor knows of. Another server may have made it."""
 
@@ -120,6 +122,8 @@ class Suspender:
             reading, scatter, now_us / SECOND_US, exposure.treated, exposure.flipped_us / SECOND_US
         )
         suspensions, narrowed = list(history.suspensions), list[Suspension]()
+        in_force = (one for one in suspensions if one.until_us is None and not one.trip.lacks)
+        self._is_near_halt = any(one.evidence >= self._needed(one) for one in in_force)
         for index, one in enumerate(suspensions):
             if one.until_us is None:
                 suspensions[index], proven = self._test(one, suspensions[:index], now_us)
@@ -152,17 +156,28 @@ class Suspender:
     def _share(self, one: Suspension) -> float:
         return max(float(self._traffic()[self.exposure.covered_by(one)].sum()), 1e-3)
 
+    def _needed(self, one: Suspension) -> float:
+        """The evidence, to halt."""
+        return evidence.ENOUGH - math.log(self._share(one))
+
     def _draw(self, instant_us: int) -> Random:
         return Random(f"{self._experiment.seed} {self._experiment.name} {instant_us}")
 
     @staticmethod
-    def _earlier(suspensions: list[Suspension], trip: Trip, witness: str) -> list[Suspension]:
-        """Harm that follows the flips of one cluster counts for the next that flips."""
-        ended = (one for one in suspensions if one.until_us and one.trip == trip)
-        return [one for one in ended if one.covers(witness) or evidence.follows_flips(one)]
+    def _earlier(suspensions: list[Suspension], one: Suspension) -> list[Suspension]:
+        """Once harm has followed one cluster's flip, each prompt return counts for the next that flips."""
+        found, follows_flips = [], False
+        for each in (each for each in suspensions if each.trip == one.trip):
+            follows_flips |= evidence.follows_flips(each)
+            came_first = each.until_us or each.from_us < one.treated_us
+            carries = follows_flips and evidence.is_prompt(each) and each.evidence >= evidence.SUSPICIOUS
+            if (each.until_us and each.covers(one.witness)) or (came_first and carries):
+                found.append(each)
+        return found
 
     def _returned(self, earlier: list[Suspension], witness: str, harmed_us: int) -> float:
-        if not (earlier and (last := earlier[-1]).until_us and last.recovered_us) or last.relapsed:
+        last = next((each for each in reversed(earlier) if each.until_us), None)
+        if not (last and last.until_us and last.recovered_us) or last.relapsed:
             return 0
         if harmed_us < last.until_us - BLUR_US:
             return 0  # It was back before treatment was.
@@ -176,7 +191,7 @@ class Suspender:
             return one, False
         if (cell := self._cell(one)) is None:
             return replace(one, until_us=now_us), False
-        earlier, share = self._earlier(before, one.trip, one.witness), self._share(one)
+        earlier, share = self._earlier(before, one), self._share(one)
         if one.relapsed:
             return self._after_relapse(one, earlier, cell, now_us), False
         if monitor.bad[cell] and one.recovered_us is not None:
@@ -215,7 +230,7 @@ class Suspender:
             self._numbers([*earlier, one], cell, now_us),
             evidence.streak_of([*earlier, one]),
         )
-        needed, rest_us = evidence.ENOUGH - math.log(share), evidence.rest_us(seen)
+        needed, rest_us = self._needed(one), evidence.rest_us(seen)
         # A relapse may be beginning. But a witness that falls silent must not keep treatment off for ever.
         calm_us = now_us - one.recovered_us - (0 if monitor.calm[cell] else LONGEST_MENDING_US)
         if one.evidence >= needed:
@@ -275,7 +290,7 @@ class Suspender:
         )
 
     def _has_rested(self, one: Suspension, earlier: list[Suspension], now_us: int) -> bool:
-        backed_off = now_us - one.from_us >= evidence.backoff_us(one, earlier)
+        backed_off = now_us - one.from_us >= evidence.backoff_us(one, earlier) and not self._is_near_halt
         return backed_off and not must_wait(self._experiment.name, one, self._neighbours, now_us)
 
     def _numbers(
@@ -310,7 +325,7 @@ class Suspender:
             return not are_of_one_size(worst, self.monitor.clockwork.worst_of_job(cell))
         if self.monitor.worst[cell] > worst or are_of_one_size(worst, self.monitor.worst[cell]):
             return False
-        seen, _ = self._numbers([*self._earlier(before, one.trip, one.witness), one], cell, now_us)
+        seen, _ = self._numbers([*self._earlier(before, one), one], cell, now_us)
         return now_us - one.from_us < evidence.rest_us(seen)
 
     def _only_under_treatment(self, suspensions: list[Suspension]) -> list[Suspension]:
@@ -448,7 +463,7 @@ class Suspender:
         self, one: Suspension, suspensions: list[Suspension], cell: tuple[int, int], reach: float
     ) -> float:
         monitor, signal, washout_us = self.monitor, self.signals[cell[1]], self._experiment.washout_us
-        earlier = self._earlier(suspensions, one.trip, one.witness)
+        earlier = self._earlier(suspensions, one)
         returned = self._returned(earlier, one.witness, one.harmed_us)
         resumed_us = (earlier[-1].until_us or 0) if earlier else 0
         if monitor.cut_short_s[cell] * SECOND_US > resumed_us and evidence.is_prompt(one):
