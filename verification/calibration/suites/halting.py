@@ -11,6 +11,7 @@ from functools import partial
 import numpy as np
 
 from verification.calibration.harness import Case, Figure, share
+from verification.calibration.suites import recorded
 from verification.calibration.suites.halting_world import (
     DAY_S,
     HOUR_S,
@@ -111,6 +112,15 @@ def _restless(fleet: Fleet, random: np.random.Generator) -> list[Incident]:
     return [Incident(begins_s, ends_s, ALL, 0.08) for begins_s, ends_s in edges_s]
 
 
+def _recorded(fleet: Fleet, random: np.random.Generator) -> list[Incident]:
+    """Each cluster's latency follows a real server's metric."""
+    row_s, chosen = recorded.ROW_MINUTES * MINUTE_S, random.permutation(recorded.series())[: fleet.clusters]
+    return [
+        Incident(at * row_s, (at + 1) * row_s, slice(row, row + 1), slower=level)
+        for (row, at), level in np.ndenumerate(chosen)
+    ]
+
+
 def _trial(fleet: Fleet, incidents: Incidents, random: np.random.Generator) -> Outcome:
     return run(fleet, incidents(fleet, random), random)
 
@@ -166,6 +176,8 @@ def _cases(fleet: Fleet) -> list[Case]:
         "rough-flips": (replace(fleet, flip_errors_s=4 * MINUTE_S), _none),
         "slow-warm-up": (replace(fleet, warm_up_s=20 * MINUTE_S), _daily),
         "restarts": (replace(fleet, restart_s=2 * MINUTE_S), _none),
+        "new-fleet": (replace(fleet, minutes_before=0), _one),
+        **({"recorded": (fleet, _recorded)} if recorded.FOLDER else {}),
     }
     creeping_hang = replace(meltdown, does="hang", ramp_s=HOUR_S)
     harms = {
@@ -202,6 +214,7 @@ def _cases(fleet: Fleet) -> list[Case]:
         **{name: (replace(fleet, harm=harm), _none) for name, harm in harms.items()},
         "half-hangs-known": (replace(known, harm=harms["half-hangs"]), _none),
         "failing-new-fleet": (replace(fleet, harm=Harm(), minutes_before=0), _none),
+        "three-times-slower-new-fleet": (replace(fleet, harm=Harm("slow", 3), minutes_before=0), _none),
         "half-hangs-creeping": (replace(known, harm=creeping_hang), _none),
         "meltdown-among-incidents": (replace(fleet, harm=meltdown), _daily),
         "meltdown-without-pattern-among-incidents": (

@@ -26,7 +26,7 @@ ROWS = DAYS * layout.DAY_MINUTES // ROW_MINUTES
 
 
 @cache
-def _series() -> Floats:
+def series() -> Floats:
     """By file and row, each over its own mean."""
     files = (
         np.loadtxt(path, delimiter=",", skiprows=1, usecols=1) for path in sorted(Path(FOLDER).glob("*.csv"))
@@ -48,7 +48,7 @@ def _run(experiment: Experiment, values: Floats, effect: float, later: float = 0
 
 def _trial(clusters: int, settles_within_us: int | None, random: np.random.Generator) -> tuple[Answer, ...]:
     """With the smallest effect that the plan expects to find, with none, and with that gain taken back."""
-    values = random.permutation(_series())[:clusters]
+    values = random.permutation(series())[:clusters]
     experiment = layout.experiment(
         len(values),
         (20, 5),
