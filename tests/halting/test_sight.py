@@ -187,7 +187,8 @@ async def test_a_suspension_that_began_without_a_quorum_holds_until_it_is_stored
         return {"x": (100, 55 if treated and second >= 200 and not rig.told.unstored else 5.5)}
 
     rig = Rig(serve)
-    await rig.catalog.create(plan("x", 0, {"x": PLAIN}))
+    await rig.catalog.create(plan("before", 0, {"x": PLAIN}, first="C", auto_halt=False))
+    await rig.catalog.create(plan("x", 60, {"x": PLAIN}))
     await rig.run_until(190)
     rig.core.is_senior = False
     await rig.run_until(250)

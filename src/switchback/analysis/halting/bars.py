@@ -181,7 +181,7 @@ class Bars:
         raised, unchanged = self._raised(levels, self._factor), np.isnan(levels)
         self._set(np.where(unchanged, self.usual, levels), np.where(unchanged, self.bar, raised))
 
-    def is_worse(self, levels: Floats, than: Floats, factor: float) -> Flags:
+    def is_worse(self, levels: Floats, than: Floats, factor: Floats | float) -> Flags:
         return np.asarray(self.sign * (levels - self._raised(than, factor)) > 0)
 
     def events_beyond(self, reading: Floats, scatter: Floats) -> Floats:
