@@ -21,7 +21,7 @@ RACKS = ("rack0", "rack1", "rack2", "rack3")
 """And more, to give each of a few clusters its own."""
 MORE_SERVERS = ("s4", "s5", "s6", "s7", "s8", "s9")
 """For an install with zones."""
-_HOSTS = (*SERVERS, NODES, FAR, *RACKS, *MORE_SERVERS)
+_HOSTS = [*SERVERS, NODES, FAR, *RACKS, *MORE_SERVERS]
 _LISTENING_PORTS = "10000-32005"
 """Servers listen within these, and calls leave from higher ones."""
 
@@ -37,13 +37,23 @@ def build() -> None:
     for name, value in settings.items():
         Path("/proc/sys/net/ipv4", name).write_text(value)
     for host in _HOSTS:
-        run("ip", "netns", "add", host)
-        run("ip", "link", "add", "name", host, "up", "type", "veth", "peer", "name", "eth0", "netns", host)
-        run("ip", "address", "add", f"{gateway(host)}/24", "dev", host)
-        run(*prefix(host), "ip", "address", "add", f"{address(host)}/24", "dev", "eth0")
-        for device in "lo", "eth0":
-            run(*prefix(host), "ip", "link", "set", device, "up")
-        run(*prefix(host), "ip", "route", "add", "default", "via", gateway(host))
+        _plug_in(host)
+
+
+def add(host: str) -> None:
+    """One more host, whose address only this process knows."""
+    _HOSTS.append(host)
+    _plug_in(host)
+
+
+def _plug_in(host: str) -> None:
+    run("ip", "netns", "add", host)
+    run("ip", "link", "add", "name", host, "up", "type", "veth", "peer", "name", "eth0", "netns", host)
+    run("ip", "address", "add", f"{gateway(host)}/24", "dev", host)
+    run(*prefix(host), "ip", "address", "add", f"{address(host)}/24", "dev", "eth0")
+    for device in "lo", "eth0":
+        run(*prefix(host), "ip", "link", "set", device, "up")
+    run(*prefix(host), "ip", "route", "add", "default", "via", gateway(host))
 
 
 def others(server: str) -> list[str]:

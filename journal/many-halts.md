@@ -1,0 +1,25 @@
+# Two hundred halts, seen from outside
+
+`halt` had exited with 0 over running treatment in at least seven ways, and the promise check had noticed none. It made one halt in a run, and judged it by the stamps that nodes
+handed out. An idle child, a worker in mid-rollout or an old primary hands out none. [The new part](../verification/promise_check/README.md#two-hundred-halts) looks at the things themselves.
+
+## How to see what a process holds
+
+| Option | Verdict |
+|---|---|
+| Ask it | A frozen or idle process does not answer, and asking can start its node. |
+| `on_flip` writes a log | A fork inherits a setting with no call. |
+| Make the setting one that the kernel tells, the limit of open files | Chosen. Forks inherit it, and it ends with the process. |
+
+A stalled Valkey is sent its question as soon as it has stopped, so the answer comes before any write that the agent queued. A rollout is a function of its orders and the time,
+so a busy machine cannot make it outlast `--converges-within`. Each look is dated before it is made, and each exit after it, so a stall can hide a fault but cannot invent one.
+
+## What failed
+
+- The first form caught 0.6.0 in only 4 of 71 halts. Idle children were replaced within 7 s, and most faults had healed before `halt` returned. Now the first child of each arm stays,
+  and two faults in three outlast the command's first exit.
+- It blamed two processes that had been sent SIGTERM, had closed their streams, and still lived 0.4 and 2 s after the exit of 0. Their only serving thread stood still. Such a process is now judged by what it serves.
+  Why one of them lived for 4 s after closing was not traced. A server had just been cut off, and the load was over 100.
+
+## Results
+

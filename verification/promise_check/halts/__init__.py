@@ -1,0 +1,1 @@
+"""Many halts under faults, each judged by a look at the real processes and caches."""

@@ -1,0 +1,1 @@
+"""What a user would run: apps, services, a rollout and a proxy."""
