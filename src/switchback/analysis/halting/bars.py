@@ -159,13 +159,12 @@ class Bars:
         self._lumps.add(scatter, reading[0], treated[:, None] & (self._excess(reading) > 0))
         total, divisor, _, squares = self._sums
         usual = over(total, divisor * self.measured)
-        usual[:, self.traffic] = traffic.usual[:, None]
+        usual = np.where(self.traffic, traffic.by_signal(traffic.usual), usual)
         noise = np.sqrt(np.maximum(squares, self.is_share * np.minimum(total, divisor - total).clip(1)))
         unlearned = MOST_STRAYS * self.lump * (self.sign > 0)
         noise = np.maximum(noise, unlearned / 2 + np.sqrt((np.abs(total) + unlearned) * self.lump))
         lenient = np.where(self.traffic, usual, usual + self.sign * 2 * over(noise, divisor))
-        self._factor[:] = FACTOR
-        self._factor[:, self.traffic] = traffic.factor[:, None]
+        self._factor = np.where(self.traffic, traffic.by_signal(traffic.factor), FACTOR)
         self._factor[:, self.wary] **= 0.5
         usual, bar = self._against_peers(usual, self._times_as_bad(lenient.clip(0), self._factor))
         accepted = self.sign * usual + self._margin + self._margin_share * np.abs(usual)

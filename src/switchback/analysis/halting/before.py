@@ -30,7 +30,8 @@ class Before:
         self.since_us = now_us - KEPT_BINS * BIN_S * SECOND_US
         self._hour = np.zeros((3, clusters, len(signals), LATEST_MINUTES + EARLIER_MINUTES // LATEST_MINUTES))
         self._latest = self._hour[..., :LATEST_MINUTES]
-        self._requests = np.zeros((clusters, KEPT_BINS * _MINUTES_A_BIN))
+        self._counts = [column for column, signal in enumerate(signals) if signal.is_traffic]
+        self._requests = np.zeros((clusters * len(self._counts), KEPT_BINS * _MINUTES_A_BIN))
         """The latest minute comes first in both."""
 
     def add(self, row: int, minute: int, totals: Totals, only_traffic: bool = False) -> None:
@@ -40,7 +41,9 @@ class Before:
             if 0 <= (age := self._start - minute) < LATEST_MINUTES + EARLIER_MINUTES:
                 self._hour[:, row, column, min(age, LATEST_MINUTES - 1 + age // LATEST_MINUTES)] += reading
             if signal.is_traffic and minute < self._start and self._now - minute < self._requests.shape[1]:
-                self._requests[row, self._now - minute] += reading[0]
+                self._requests[row * len(self._counts) + self._counts.index(column), self._now - minute] += (
+                    reading[0]
+                )
 
     def typical(self) -> Floats:
         """By part, cluster and signal. A limit needs nothing usual."""
@@ -67,7 +70,7 @@ class Before:
 
     def bins(self) -> Floats:
         """As `Traffic` keeps them. A minute after a silent one may be cut short, so it is left out."""
-        heard = (self._requests > 0) & self._reporting()[:, None]
+        heard = (self._requests > 0) & self._reporting().repeat(len(self._counts))[:, None]
         minutes = np.where(heard & np.roll(heard, -1, axis=1), self._requests / 60, np.nan)
         return np.asarray(minutes.reshape(len(minutes), KEPT_BINS, _MINUTES_A_BIN).mean(axis=2))
 

@@ -16,7 +16,7 @@ from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.clockwork import Clockwork, Spell
 from switchback.analysis.halting.signals import Flags, Floats, Signal, over
 from switchback.analysis.halting.tally import Tally
-from switchback.analysis.halting.traffic import Traffic
+from switchback.analysis.halting.traffic import LEAST_TELLING_RATE, Traffic
 
 FULL_S = 17
 """Two reports of a node, wherever the looks fall."""
@@ -49,7 +49,9 @@ LONG_S = 3600
 class Monitor:
     def __init__(self, clusters: int, signals: list[Signal], now_s: float, takes_over: bool) -> None:
         shape = clusters, len(signals)
-        self.bars, self.traffic = Bars(clusters, signals), Traffic(clusters, takes_over)
+        self.bars = Bars(clusters, signals)
+        self.traffic = Traffic(clusters, self.bars.traffic, takes_over)
+        self._only_clears = np.array([signal.only_clears for signal in signals], bool)
         self.bad = np.zeros(shape, bool)
         self.began_s, self.last_bad_s = np.full(shape, now_s), np.full(shape, now_s)
         self.unaided = np.zeros(shape, bool)
@@ -65,7 +67,7 @@ class Monitor:
         self._full_s = np.full(shape, float(FULL_S))
         self._looked_s = now_s
         self._score_s, self._quiet_s = np.zeros(shape), np.full(shape, MOST_CREDIT_S, float)
-        self._unexplained_s = np.zeros(clusters)
+        self._unexplained_s = np.zeros_like(self.traffic.usual)
         """The score that traffic would have if its callers were not slowed."""
         self._recent = np.zeros((2, *shape))
         self._while_treated = np.zeros((2, *shape))
@@ -110,7 +112,7 @@ class Monitor:
     def still_bad(self) -> Flags:
         """Bad, with no sign of getting better."""
         heard = (self._quiet_s <= SETTLED_S) & (self._looked_s >= self._excused_until_s)
-        return np.asarray((self._score_s >= self._full_s) & heard)
+        return np.asarray((self._score_s >= self._full_s) & heard & ~self._only_clears)
 
     @property
     def suffering(self) -> Flags:
@@ -147,9 +149,8 @@ class Monitor:
     @property
     def slowed(self) -> Flags:
         """By cluster: something like a latency has risen far enough to explain a bad loss of traffic."""
-        return np.asarray(
-            (self._slowdown() > self.traffic.factor) & (self._unexplained_s < self.traffic.score_s)
-        )
+        slowed = (self._slowdown() > self.traffic.factor) & (self._unexplained_s < self.traffic.score_s)
+        return np.asarray(slowed[:: self.traffic.counts])
 
     @property
     def mended(self) -> Flags:
@@ -190,18 +191,18 @@ class Monitor:
     def recall(self, typical: Floats, is_fresh: bool = False) -> None:
         """Take a reading from the past as what is usual."""
         self.bars.recall(typical)
-        self.traffic.recall(over(*self._of_traffic(typical[:2])), is_fresh)
+        self.traffic.recall(over(*self.traffic.of(typical[:2])), is_fresh)
 
     def recall_before(self, before: Before) -> None:
         self.recall(before.typical(), before.is_fresh)
         self.bars.doubt(before.overruled())
-        self.traffic.recall_bins(before.bins())
+        if self.bars.traffic.any():
+            self.traffic.recall_bins(before.bins())
 
     def take_over(self, old: "Monitor", cells: Cells) -> None:
         """What is usual, from the watch over an earlier version of the experiment."""
         self.bars.take_over(old.bars, cells)
-        if (cells.columns[self.bars.traffic] >= 0).any():
-            self.traffic.take_over(old.traffic, cells.rows)
+        self.traffic.take_over(old.traffic, cells)
 
     @property
     def levels_known(self) -> tuple[int, ...]:
@@ -211,14 +212,14 @@ class Monitor:
 
     def levels(self) -> Floats:
         """What is usual or accepted, by part, cluster and signal, for the watch that takes over."""
-        rates = np.where(self.bars.traffic, self.traffic.usual[:, None], np.nan)
+        rates = np.where(self.bars.traffic, self.traffic.by_signal(self.traffic.usual), np.nan)
         accepted = self._accepted, self._accepted_from_s, self._accepted_s, self._tested_s
         return np.concatenate([[rates, *accepted], self.bars.levels()])
 
     def restore(self, levels: Floats) -> None:
         """From `levels`, with NaN for a cell that is new."""
         rates, accepted, from_s, accepted_s, tested_s = levels[:5]
-        self.traffic.restore(self._of_traffic(rates))
+        self.traffic.restore(self.traffic.of(rates))
         cells = ~np.isnan(accepted)
         self._accepted[cells], self._accepted_from_s[cells] = accepted[cells], from_s[cells]
         self._accepted_s[cells], self._tested_s[cells] = accepted_s[cells], tested_s[cells]
@@ -259,12 +260,15 @@ class Monitor:
         self.bars.set_for(reading, scatter, treated, self.calm, self.traffic, passed_s)
         self._accept(settled)
 
-        requests, worked_s = self._of_traffic(reading[:2])
+        requests, worked_s = self.traffic.of(reading[:2])
         self.traffic.hear(requests, worked_s)
-        self._full_s = np.where(self.bars.traffic & ~self.bad, self.traffic.score_s[:, None], self._full_s)
+        self._full_s = np.where(
+            self.bars.traffic & ~self.bad, self.traffic.by_signal(self.traffic.score_s), self._full_s
+        )
         self._score_s = (self._score_s + self._credit_s(reading, scatter)).clip(0, self._full_s)
         self._score_s[self.bars.unwatched | (now_s < self._absent_untreated_s + SPELLS_S)] = 0
-        missing_s = worked_s - over(requests * self._slowdown(), self._of_traffic(self.bars.bar))
+        self._clear_saved_work()
+        missing_s = worked_s - over(requests * self._slowdown(), self.traffic.of(self.bars.bar))
         self._unexplained_s = (self._unexplained_s + np.nan_to_num(missing_s)).clip(0, self.traffic.score_s)
         self._quiet_s[heard] = 0
         full, calm, was_bad = self._score_s >= self._full_s, self.calm, self.bad
@@ -287,17 +291,18 @@ class Monitor:
         self.bars.learn(reading, treated, calm & ~passing, self.bad | passing, passed_s)
         undone = self.bars.reconsider(reading, treated[:, None], settled & ~passing, calm, passed_s)
         self.mistaken = undone | (self.mistaken & was_bad)
-        self.traffic.learn(requests, worked_s, passed_s, *self._of_traffic(np.array([calm, self.bad])) > 0)
+        self.traffic.learn(requests, worked_s, passed_s, *self.traffic.of(np.array([calm, self.bad])) > 0)
 
-    def _of_traffic(self, values: Floats | Flags) -> Floats:
-        """Its column, or zeros if it is not watched."""
-        return np.asarray(values[..., self.bars.traffic].sum(axis=-1), float)
+    def _clear_saved_work(self) -> None:
+        """See `Signal.only_clears`."""
+        holds = self._only_clears & self.calm & (self.bars.usual >= LEAST_TELLING_RATE)
+        self._score_s[holds.any(axis=1)[:, None] & self.bars.traffic] = 0
 
     def _slowdown(self) -> Floats:
-        """By cluster, the most times its usual level that anything like a latency is."""
+        """By row of `traffic`, the most times its usual level that anything like a latency is."""
         like_latency = (self.bars.sign > 0) & ~self.bars.is_share
         risen = over(self._level, self.bars.usual * like_latency)
-        return np.asarray(np.fmax.reduce(risen, axis=1, initial=1))
+        return np.asarray(np.fmax.reduce(risen, axis=1, initial=1).repeat(self.traffic.counts))
 
     def _beyond(self, bar: Floats) -> Floats:
         return np.asarray(self.bars.sign * (self._level - bar))
@@ -310,7 +315,7 @@ class Monitor:
         credit_s = np.where(adds_up, credit_s.clip(0), credit_s)
         # Traffic arrives in batches, and one batch makes up for all the silence before it.
         missing_s = reading[1] - over(reading[0], bars.bar)
-        missing_s += self._full_s * self.traffic.silent[:, None]
+        missing_s += self._full_s * self.traffic.by_signal(self.traffic.silent)
         credit_s = np.where(bars.traffic, missing_s, credit_s)
         return np.where(np.isnan(credit_s) | (reading[2] <= 0), 0, credit_s)
 
@@ -374,7 +379,7 @@ class Monitor:
         self._accepted[cells], self._accepted_from_s[anew] = self._level[cells], self.began_s[anew]
         self._tested_s[cells] = self._looked_s - self._accepted_from_s[cells]
         self._accepted[relearned := cells & tested & self.bars.traffic] = np.nan
-        self.traffic.forget(relearned.any(axis=1))
+        self.traffic.forget(self.traffic.of(relearned) > 0)
         # Where nothing is usual now, the first looks at treatment would be, whatever it did.
         unknown = self._bad_untreated * (relearned | (cells & np.isnan(self.bars.bar)))
         self.recall(np.where(self.bars.is_share, unknown.round(), unknown))

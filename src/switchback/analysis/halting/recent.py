@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from switchback.analysis.halting.bars import FACTOR, LEAST_SHARE_CHANGE
 from switchback.analysis.halting.comparisons import RECENT_BLOCKS, KeptWindows, follows_the_coin
 from switchback.analysis.halting.signals import REQUESTS, Floats, Signal, Totals, signals_of
-from switchback.analysis.halting.traffic import VANISHED_FACTOR
+from switchback.analysis.halting.traffic import LEAST_TELLING_RATE, VANISHED_FACTOR
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.plan import KEPT
@@ -82,14 +82,18 @@ class RecentBlocks:
         if not self._blocks:
             return None
         arms, values = self._stacked(first)
+        trips = []
         for column, signal in enumerate(self._signals):
             sums, counts = values[:, :, column, 0], values[:, :, column, 1]
             if REQUESTS in signal.counted:
                 rows = [self._measurements[first + block] for block in range(sums.shape[1])]
                 sums = np.maximum(sums, np.transpose(rows))
-            if _harms(signal, KeptWindows(first, arms, sums, counts)):
-                return signal.trip
-        return None
+            harms = _harms(signal, KeptWindows(first, arms, sums, counts))
+            if harms and not signal.only_clears:
+                trips.append(signal.trip)
+            elif signal.only_clears and not harms and sums.sum() >= LEAST_TELLING_RATE * counts.sum():
+                trips = [trip for trip in trips if trip != signal.trip]
+        return trips[0] if trips else None
 
     def _stacked(self, first: int) -> tuple[NDArray[np.int8], Floats]:
         arms, values = zip(*map(self.window, range(first, max(self._blocks) + 1)), strict=True)

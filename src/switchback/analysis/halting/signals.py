@@ -44,6 +44,8 @@ class Signal(NamedTuple):
     margin: float = 0
     margin_share: float = 0
     """The harm that the user accepts, in the metric's units or as a share of what is usual."""
+    only_clears: bool = False
+    """It is the primary's own count, among series. While that holds, a busier one has only saved work."""
 
     @property
     def is_traffic(self) -> bool:
@@ -99,7 +101,9 @@ def signals_of(experiment: Experiment) -> list[Signal]:
         Signal(Trip(metric=name, rule="twice_as_bad", infinite=True), 1, infinities_of(name))
         for name in watched
     ]
-    return signals + [
+    signals += [
         Signal(Trip(metric=name, rule="traffic_vanished", lacks="values"), -1, presence_of(name))
         for name in needed
     ]
+    of_several = (each for each in signals if len(set(each.counted) - {REQUESTS}) > 1)
+    return signals + [each._replace(counted=(each.top,), only_clears=True) for each in of_several]

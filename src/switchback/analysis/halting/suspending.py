@@ -65,7 +65,9 @@ class Suspender:
         self.signals = signals_of(version.experiment)
         self._experiment = version.experiment
         self._clusters = list(self.exposure.rows)
-        self._columns = {signal.trip: column for column, signal in enumerate(self.signals)}
+        self._columns = {
+            signal.trip: column for column, signal in enumerate(self.signals) if not signal.only_clears
+        }
         takes_over = now_us > version.experiment.start_us + BLUR_US
         self.monitor = Monitor(len(self._clusters), self.signals, now_us / SECOND_US, takes_over)
         self.missed = np.zeros((3, len(self._clusters), len(self.signals)))
@@ -148,7 +150,7 @@ class Suspender:
 
     def _traffic(self) -> Floats:
         """Each cluster's share, as measured, or else as the file has it."""
-        measured = np.nan_to_num(self.monitor.traffic.usual)
+        measured = np.nan_to_num(self.monitor.traffic.usual[:: self.monitor.traffic.counts])
         weights = np.array([self._experiment.weights[name] for name in self._clusters])
         chosen = measured if measured.all() else weights
         return np.asarray(chosen / chosen.sum())

@@ -6,12 +6,13 @@ and arrives in lumps and backlogs. So it is kept in bins, and every level here i
 A sudden loss shows against the last quarter of an hour. One that creeps up shows against the hour before
 last, once we allow for how traffic moved at this time yesterday.
 
-Arrays are by cluster, and rates are requests a second. NaN stands for what is not known.
+Arrays have a row for each count of each cluster, and rates are requests a second. NaN stands for what is not
+known.
 """
 
 import numpy as np
-from numpy.typing import NDArray
 
+from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.signals import Flags, Floats, lower_median, over
 
 FACTOR, VANISHED_FACTOR = 1 / 0.7, 4
@@ -32,25 +33,40 @@ LUMPS_OVER_S = 15, 600
 """They are averaged over this long at first, and in the end."""
 SILENCE_S, LEAST_MISSED = 45, 20
 LEAST_SCORE_S, LEAST_SCORE_REQUESTS = 17, 55
+LEAST_TELLING_RATE = LEAST_SCORE_REQUESTS / SILENCE_S
+"""A rarer count is too slow to say that traffic holds."""
 CATCH_UP_S = 120
 """After an outage of ours, nodes deliver a backlog, which must not be learned as their usual traffic."""
 
 
 class Traffic:
-    def __init__(self, clusters: int, takes_over: bool) -> None:
-        self.usual, self._factor = np.full(clusters, np.nan), np.full(clusters, FACTOR)
-        self._bins = np.full((clusters, KEPT_BINS), np.nan)
+    def __init__(self, clusters: int, columns: Flags, takes_over: bool) -> None:
+        """`columns` says which signals are counts of traffic."""
+        self._columns, self.counts = columns, max(int(columns.sum()), 1)
+        rows = clusters * self.counts
+        self.usual, self._factor = np.full(rows, np.nan), np.full(rows, FACTOR)
+        self._bins = np.full((rows, KEPT_BINS), np.nan)
         """The latest comes first."""
-        self._next = np.full(clusters, np.nan)
+        self._next = np.full(rows, np.nan)
         """What will be usual once all is calm, unless the last bin turns out to begin a bad spell."""
-        self._open, self._open_s = np.zeros((2, clusters)), 0.0
+        self._open, self._open_s = np.zeros((2, rows)), 0.0
         """The requests and seconds of the next bin, and its age."""
-        self._was_calm, self._was_bad, self._binned = np.zeros((3, clusters), bool)
-        self._lumps_s, self._silent_s = np.full(clusters, float(LUMP_S)), np.zeros(clusters)
+        self._was_calm, self._was_bad, self._binned = np.zeros((3, rows), bool)
+        self._lumps_s, self._silent_s = np.full(rows, float(LUMP_S)), np.zeros(rows)
         """About how many seconds' worth arrive at once, and how long ago the last did."""
-        self._lumps_over_s = np.full(clusters, float(LUMPS_OVER_S[0]))
-        self._steady_s = np.full(clusters, 0.0 if takes_over else 2.0 * CATCH_UP_S)
+        self._lumps_over_s = np.full(rows, float(LUMPS_OVER_S[0]))
+        self._steady_s = np.full(rows, 0.0 if takes_over else 2.0 * CATCH_UP_S)
         """It grows while a cluster's shards work, and falls three times as fast while they do not."""
+
+    def of(self, values: Floats | Flags) -> Floats:
+        """Its rows, from an array whose last axes are cluster and signal. Zeros if traffic is not watched."""
+        if not self._columns.any():
+            return np.zeros(values.shape[:-1])
+        return values[..., self._columns].reshape(*values.shape[:-2], -1).astype(float)
+
+    def by_signal(self, rows: Floats | Flags) -> Floats:
+        """The reverse. What other signals get means nothing."""
+        return np.asarray(rows.reshape(-1, self.counts)[:, (self._columns.cumsum() - 1).clip(0)], float)
 
     @property
     def factor(self) -> Floats:
@@ -82,16 +98,18 @@ class Traffic:
         known = (expected := self._expected()) > 0
         self.usual[known], self._binned[known], self._factor = expected[known], True, self._by_noise()
 
-    def take_over(self, old: "Traffic", rows: NDArray[np.int_]) -> None:
-        """`rows` has each cluster's in `old`, or -1."""
+    def take_over(self, old: "Traffic", cells: Cells) -> None:
+        """Of each count that `old` had too."""
+        numbers = np.where(old._columns, old.by_signal(np.arange(len(old.usual), dtype=float)), -1)
+        rows = self.of(cells.moved(numbers, -1) + 1).astype(int) - 1
         known = (rows >= 0) & old._binned[rows] & (old.usual[rows] > 0)
         self._bins[known], self._factor[known] = old._bins[rows[known]], old._factor[rows[known]]
         self.usual[known], self._binned[known] = old.usual[rows[known]], True
 
-    def forget(self, clusters: Flags) -> None:
+    def forget(self, rows: Flags) -> None:
         """Their traffic has changed for good."""
-        self._bins[clusters, : 2 * HOUR] = self.usual[clusters] = self._next[clusters] = np.nan
-        self._open[:, clusters] = self._binned[clusters] = self._was_bad[clusters] = False
+        self._bins[rows, : 2 * HOUR] = self.usual[rows] = self._next[rows] = np.nan
+        self._open[:, rows] = self._binned[rows] = self._was_bad[rows] = False
 
     def hear(self, requests: Floats, worked_s: Floats) -> None:
         self._silent_s = (self._silent_s + worked_s) * (requests == 0)

@@ -64,8 +64,8 @@ def _packed(values: Floats) -> bytes:
 
 
 def _in_format(number: int, signals: list[Signal]) -> list[Signal]:
-    """2 lacks the share of `None`. 1 also lacks infinite values, and the default rule beside a limit."""
-    signals = [each for each in signals if number > 2 or not each.trip.lacks]
+    """Those that it has. 1 lacks even infinite values, and the default rule beside a limit."""
+    signals = [each for each in signals if number > 2 or not (each.trip.lacks or each.only_clears)]
     if number > 1:
         return signals
     limited = {(each.trip.metric, each.sign, "twice_as_bad") for each in signals if each.limit is not None}
