@@ -19,9 +19,10 @@ If control is bad by the new level, the old one returns for good, and that spell
 **What lost.** A correction that could not be undone: a model tester of the fix showed that one good minute on control then got a harmless treatment suspended.
 Letting treatment correct it too: a change that halves a metric would make control look harmed. Judging by the smoothed level: one burst of a good thing held it up for minutes.
 
-**Cost.** A metric that is far better for the last half minute before an early flip gets one short suspension.
-A metric that has doubled for good in the 40 minutes before the start gets a suspension of 15 minutes. The reader keeps twenty minutes of totals for each cluster, where it kept ten.
+**Cost.** A metric that has doubled for good in the 40 minutes before the start gets a suspension of 15 minutes. The reader keeps twenty minutes of totals for each cluster, where it kept ten.
 
 **Tests.** Those on the time before the start and the first control block, in `tests/halting/test_after_incidents.py`.
 
-**Found last, and still open.** A model tester of the fixes showed that one slow look on control undoes the correction for good, and that a lull which ends with the block on control suspends a harmless treatment once. The last two tests of `tests/halting/test_after_incidents.py` are expected to fail.
+**A lull.** A model tester of the fixes showed that a lull which ends with the block on control suspended a harmless treatment. Now the old level returns if treatment is back within a quarter of it, and control
+had kept to it for most of its time. That holds once, and not if treatment ran first, whose harm may have been healing. Harm of just an incident's size, after an incident that filled most of the first block, is
+then found a block later. The tests are `test_a_lull_that_ends_with_a_block_on_control_suspends_nothing` and the one after it.

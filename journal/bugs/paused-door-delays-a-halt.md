@@ -17,3 +17,6 @@ about 180 nodes. A spread of 0.4 s for all but large fleets broke the bound on h
 
 **Tests.** `test_the_nodes_of_a_paused_door_hear_of_a_halt_within_a_second` and
 `test_a_starved_door_sends_its_nodes_away_when_its_server_is_cut_off` in `tests/server/test_half_failed.py`.
+
+**Why it stays.** A node whose door is killed sees the same hang-up as one whose server has died, since only the door could write on its connection. For that, the bound is under 40 calls in a tenth of a second.
+So 400 nodes need over a second, however evenly they call. `test_the_many_nodes_of_a_paused_door_hear_of_a_halt_within_a_second` is expected to fail.

@@ -1,6 +1,6 @@
 # Harm that creeps or heals slowly runs for hours
 
-**Found by** the developers, in the calibration. It is still open.
+**Found by** the developers, in the calibration. It is fixed for harm that heals slowly, and open for harm that creeps.
 
 **How it shows.** A hang or a threefold slowdown that creeps up over an hour, or a slowdown that takes five minutes to heal, does over an hour of
 harm in all before the halt.
@@ -18,7 +18,10 @@ with a suspension, its bar stands half as far out while the suspicion does. The 
 
 Five harmless worlds of 100 seeds each had no false halt with both.
 
-**What is left.** The first creeping spell alone takes up to 50 minutes to reach the bar, and one spell is no proof. The slow healer's first spell is its 30-minute washout, in which a
-threefold slowdown is just what a cold cache looks like.
+**Slow healing.** A trace showed that the ramp's cluster had gathered evidence of 8.3, and the next cluster to flip began again from 1.9. Only a suspension that had outlasted its own healing was carried over, which was only the first.
+Now each prompt return after it is carried too, and nothing resumes while another suspension waits out its last calm. The same 20 seeds cost 48 to 54 minutes, of which 30 are the washout.
 
-**Test.** `test_harm_that_creeps_or_heals_slowly_runs_for_at_most_an_hour`, in `tests/halting/test_slow_harm.py`, is expected to fail. The test after it holds what was gained.
+**What is left.** The first creeping spell alone takes up to 50 minutes to reach the bar, and one spell is no proof. We tried holding traffic to its last hour once it had crept, with no patience for the second spell. On ten seeds
+the hang then cost 51 to 68 minutes, and the slowdown 54 to 84, so it was undone. A hang creeps unseen because traffic may halve in an evening. The count of requests that have begun would tell them apart, where apps keep it.
+
+**Test.** `test_harm_that_creeps_or_heals_slowly_runs_for_at_most_an_hour`, in `tests/halting/test_slow_harm.py`, is expected to fail for the two that creep. The test after it holds what was gained.

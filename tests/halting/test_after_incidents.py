@@ -286,3 +286,15 @@ async def test_a_watch_that_takes_over_a_suspension_and_knows_nothing_usual_lear
     rig.move_watch()
     await rig.run_until(1200)
     assert len(suspensions(rig)) > 1
+
+
+@pytest.mark.parametrize(
+    ("metric", "accepted"), [(PLAIN, {"margin": 1.0}), (LIMITED, {"margin": 1.0, "halt_above": 0.9})]
+)
+async def test_an_edit_that_accepts_a_lasting_level_lifts_its_suspension(metric, accepted):
+    rig = await beside_another(lambda at, _: 0.5 if at > 200 else 0.01, metric, block_s=300)
+    await rig.run_until(600)
+    edited = replace(rig.catalog.history("x").experiment, metrics={"m": replace(metric, **accepted)})
+    await rig.catalog.edit(edited)
+    await rig.run_until(2400)
+    assert [bool(one.until_us and not one.suspect) for one in suspensions(rig)] == [True] and not rig.trips

@@ -116,3 +116,12 @@ async def test_a_metric_that_has_values_only_now_and_then_costs_at_most_one_susp
     await rig.run_until(6000)
     assert len(suspensions(rig)) == (first == "T") and not rig.catalog.history("x").suspicion()
     assert all(until_s - from_s < 1800 for _, from_s, until_s in spans_s(rig))
+
+
+async def test_a_treatment_whose_values_have_been_mended_is_tried_again(monkeypatch):
+    monkeypatch.setattr("switchback.analysis.halting.suspending.LONGEST_WAIT_US", 1200 * S)
+    rig = await with_a_guardrail(lambda at, treated: at > 1000 or not treated)
+    await rig.run_until(1000)
+    assert suspensions(rig)[-1].until_us is None
+    await rig.run_until(2200)
+    assert all(one.until_us for one in suspensions(rig))

@@ -138,3 +138,12 @@ def test_fewer_values_of_the_primary_are_not_fewer_requests():
         return recent.trip(plan.start_of(16))
 
     assert trip(lambda _: 1000) is None and trip(lambda misses: 2 * misses).rule == "traffic_vanished"
+
+
+@pytest.mark.parametrize(("clusters", "blocks"), [(1, 8), (2, 4)])
+def test_a_halt_within_eight_blocks_would_end_too_many_harmless_experiments(clusters, blocks):
+    """A job in every other block gives the seals of plain harm for as long as it falls on treatment."""
+    weights = {f"c{number:02}": 1.0 for number in range(clusters)}
+    jobs = [bytes((block + row) % 2 for block in range(blocks)) for row in range(clusters)]
+    designs = (experiment(weights=weights, coin="matched", seed=seed).design for seed in range(1000))
+    assert sum([arms(design, name, 0, blocks) for name in weights] == jobs for design in designs) > 40

@@ -65,3 +65,13 @@ def test_spells_count_against_treatment_only_if_those_of_their_size_need_it():
         return count.evidence
 
     assert evidence(0.45) < 0 < ENOUGH < evidence(0.2) == evidence(0.9)
+
+
+@pytest.mark.parametrize("does", ["fail", "hang"])
+@pytest.mark.parametrize("seed", range(3))
+def test_harm_is_halted_by_watches_that_take_over_with_only_the_seals(does, seed):
+    harm = Harm(does, after_s=THREE_HOURS, shared=True)
+    outcome = run(
+        Fleet(4, (60, 30), harm=harm, takeover=True, stores_levels=False), [], np.random.default_rng(seed)
+    )
+    assert outcome.halted and outcome.harm_minutes <= 60

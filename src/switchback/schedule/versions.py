@@ -69,6 +69,17 @@ class Trip(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     lacks: Literal["", "values", "usual"] = ""
     """What the watch needed in order to judge the metric. That suspends, and never halts."""
 
+    @property
+    def outlook(self) -> str:
+        """What becomes of a suspension for it."""
+        if self.lacks == "usual":
+            return "It then resumes."
+        if self.lacks == "values":
+            return (
+                "It is tried again from time to time. Record a value under both arms, or remove the metric."
+            )
+        return "The experiment halts itself if treatment is the cause, and otherwise resumes."
+
     def __str__(self) -> str:
         if self.lacks == "values":
             return f"{self.metric} had only `None` under treatment, so the harm watch could not judge it"

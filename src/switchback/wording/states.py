@@ -93,7 +93,11 @@ def suspensions(summary: Summary) -> str:
         f"Treatment has been suspended on {each.where} since {instant(each.from_us)}, because {each.trip}."
         for each in summary.suspended
     )
-    return " ".join([*told, "The experiment halts itself if treatment is the cause, and otherwise resumes."])
+    outlooks = list(dict.fromkeys(each.trip.outlook for each in summary.suspended))
+    lasting = (each.trip for each in summary.suspended if each.recovered_us is None or each.relapsed)
+    if any(not trip.lacks and trip.rule != "traffic_vanished" for trip in lasting):
+        outlooks.append("To accept a new level, raise the metric's `margin`, and any limit.")
+    return " ".join([*told, *outlooks])
 
 
 def where_halted(summary: Summary) -> str:

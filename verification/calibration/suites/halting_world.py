@@ -85,6 +85,8 @@ class Fleet:
     harm: Harm | None = None
     takeover: bool = False
     """Another server takes over the watch whenever harm has lasted 20 s."""
+    stores_levels: bool = True
+    """Or else it has only the seals."""
 
 
 class Outcome(NamedTuple):
@@ -235,7 +237,8 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
         if fleet.takeover and spell_s - step_s < 20 <= spell_s:
             levels, suspender = suspender.monitor.levels(), Suspender(version, now_us)
             suspender.monitor.recall(recent.typical())
-            suspender.monitor.restore(levels)
+            if fleet.stores_levels:
+                suspender.monitor.restore(levels)
             continue
         suspensions, trip = suspender.look(history, reading.transpose(1, 2, 0), now_us)
         history = replace(history, suspensions=suspensions)

@@ -48,6 +48,8 @@ SPELLS_TO_REST, HARM_TO_REST_US = 3, 10 * MINUTE_US
 REST_PER_AGE, LONGEST_REST_US = 4, 24 * 60 * MINUTE_US
 LONGEST_PAST_LIMIT_US = 3 * MINUTE_US
 """A metric that stays past its limit is mostly suspended by then, so a longer spell was hovering."""
+PLAIN_WITHIN_US = 75 * SECOND_US
+"""A metric that takes longer to show itself past its limit is hovering there, and falls back by chance."""
 RETURNS_TO_REST, LONGEST_STREAK_REST_US = 3, 60 * MINUTE_US
 ENOUGH_RETURNS = 9.0
 """More than `ENOUGH`, since nothing is taken off for a streak that breaks."""

@@ -1,5 +1,7 @@
 """Which clusters run treatment now, and since when. That follows from the schedule and the suspensions."""
 
+from itertools import compress
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -25,6 +27,9 @@ class Exposure:
         covered = np.full(len(self.rows), not suspension.clusters)
         covered[[self.rows[name] for name in suspension.clusters if name in self.rows]] = True
         return covered
+
+    def named(self, rows: Flags) -> tuple[str, ...]:
+        return tuple(compress(self.rows, rows))
 
     def advance(self, history: History, now_us: int) -> None:
         grid = self.version.experiment

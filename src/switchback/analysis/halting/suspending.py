@@ -22,10 +22,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from switchback.analysis.halting import evidence
-from switchback.analysis.halting.bars import LEARNING_S
 from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.evidence import BLUR_US, FLIP_US, MUCH_TRAFFIC
 from switchback.analysis.halting.exposure import Exposure
+from switchback.analysis.halting.learning import LEARNING_US, to_learn_what_is_usual
 from switchback.analysis.halting.monitor import LASTING_S, LONG_S, TESTED_S, Monitor
 from switchback.analysis.halting.neighbours import any_just_resumed, is_confounded, must_wait
 from switchback.analysis.halting.resumptions import chance_to_resume, resumptions_of
@@ -41,8 +41,6 @@ LEAST_HARM_US = 30 * SECOND_US
 """Before a suspension by the default rule. A limit waits only until the monitor is sure."""
 LEAST_LOCAL_HARM_US = 75 * SECOND_US
 """For harm to less than `MUCH_TRAFFIC` of what is on treatment, or harm inside a washout."""
-PLAIN_WITHIN_US = 75 * SECOND_US
-"""A metric that takes longer to show itself past its limit is hovering there, and falls back by chance."""
 MOST_PATIENCE_FOR_TRAFFIC_US = 90 * SECOND_US
 LONGEST_WAIT_US = LASTING_S * SECOND_US
 """For harm to end. A meltdown may be slow to drain, and must not get its cause back meanwhile."""
@@ -50,7 +48,6 @@ LONGEST_LULL_US = 60 * MINUTE_US
 """The same for a part of the traffic, which often leaves a cluster for good."""
 LONGEST_MENDING_US = 15 * MINUTE_US
 """For what is no longer bad to return to its usual level."""
-LEARNING_US = LEARNING_S * SECOND_US
 
 
 class Decision(NamedTuple):
@@ -124,13 +121,17 @@ class Suspender:
             reading, scatter, now_us / SECOND_US, exposure.treated, exposure.flipped_us / SECOND_US
         )
         suspensions, narrowed = list(history.suspensions), list[Suspension]()
-        in_force = (one for one in suspensions if one.until_us is None and not one.trip.lacks)
+        in_force = (
+            one for one in suspensions if one.until_us is None and not (one.trip.lacks or one.relapsed)
+        )
         self._is_near_halt = any(one.evidence >= self._needed(one) for one in in_force)
         for index, one in enumerate(suspensions):
             if one.until_us is None:
                 suspensions[index], proven = self._test(one, suspensions[:index], now_us)
                 if proven and not one.trip.lacks:
                     return Decision(tuple(suspensions), one.trip)
+                if proven and now_us >= one.from_us + LONGEST_WAIT_US:  # The app may have been mended.
+                    suspensions[index] = replace(suspensions[index], until_us=now_us)
                 if suspensions[index].until_us and (rest := self._still_severe(one, now_us)):
                     if (rest.clusters, rest.witness) == (one.clusters, one.witness):
                         suspensions[index] = one
@@ -139,9 +140,10 @@ class Suspender:
             elif one.suspect or (one.evidence and self.monitor.unaided.any()):
                 suspensions[index] = self._explained(one, now_us)
         suspensions += narrowed
-        if new := self._suspicion(suspensions, now_us) or self._ignorance(suspensions, now_us):
-            suspensions.append(new)
-        return Decision(tuple(suspensions))
+        new = self._suspicion(suspensions, now_us)
+        if new is None and self.has_recalled:
+            new = to_learn_what_is_usual(self.signals, self.monitor, exposure, suspensions, now_us)
+        return Decision((*suspensions, new) if new else tuple(suspensions))
 
     def _cell(self, one: Suspension) -> tuple[int, int] | None:
         """None if an edit has removed its witness or its metric."""
@@ -284,7 +286,7 @@ class Suspender:
         return Suspension(
             trip=one.trip,
             from_us=now_us,
-            clusters=one.clusters if (severe == covered).all() else self._named(severe),
+            clusters=one.clusters if (severe == covered).all() else self.exposure.named(severe),
             witness=self._clusters[row if severe[row] else self._busiest(severe)],
             treated_us=now_us,  # So the end of the harm is no evidence, however soon it comes.
             harmed_us=one.harmed_us,
@@ -358,7 +360,7 @@ class Suspender:
         from_the_start = one.harmed_us <= start_us and one.from_us <= start_us + FIRST_MINUTES_US
         if self.signals[column].limit is None or not from_the_start or evidence.lag_us(one) > 2 * BLUR_US:
             return False
-        if one.from_us - max(start_us, self.monitor.since_s * SECOND_US) > PLAIN_WITHIN_US:
+        if one.from_us - max(start_us, self.monitor.since_s * SECOND_US) > evidence.PLAIN_WITHIN_US:
             return False
         on_control = np.isfinite(self.monitor.untreated_spell_s[self.monitor.treated_s == 0, column]).any()
         return not (on_control or self.broken_before[cell] or self.monitor.bars.is_lumpy[cell])
@@ -403,44 +405,8 @@ class Suspender:
                 return replace(one, suspect=self._share(one) >= MUCH_TRAFFIC)
         return None
 
-    def _ignorance(self, suspensions: list[Suspension], now_us: int) -> Suspension | None:
-        """Where only treatment has shown a metric, and the schedule brings no control soon.
-
-        It leaves a limit the time to show that it was broken from the start.
-        """
-        monitor, exposure = self.monitor, self.exposure
-        unknown = monitor.bars.only_treated & monitor.bars.measured
-        if not (self.has_recalled and unknown.any() and now_us + LEARNING_US < self._experiment.end_us):
-            return None
-        due = exposure.treated & (now_us >= exposure.flipped_us + PLAIN_WITHIN_US) & ~monitor.bad.any(axis=1)
-        for signal, rows in zip(self.signals, (unknown & due[:, None]).T, strict=True):
-            if signal.trip != Trip(metric=signal.trip.metric, rule="twice_as_bad") or not rows.any():
-                continue
-            trip = replace(signal.trip, lacks="usual")
-            for one in (each for each in suspensions if each.trip == trip):
-                rows &= ~exposure.covered_by(one)
-            for row in np.flatnonzero(rows):
-                rows[row] = (
-                    exposure.scheduled_us(self._clusters[row], now_us, now_us + LEARNING_US) == LEARNING_US
-                )
-            if rows.any():
-                witness = self._busiest(rows)
-                return Suspension(
-                    trip=trip,
-                    from_us=now_us,
-                    clusters=self._named(rows),
-                    witness=self._clusters[witness],
-                    treated_us=int(exposure.flipped_us[witness]),
-                    harmed_us=now_us,
-                    suspect=False,
-                )
-        return None
-
     def _busiest(self, rows: Flags) -> int:
         return int(np.where(rows, self._traffic(), -1).argmax())
-
-    def _named(self, rows: Flags) -> tuple[str, ...]:
-        return tuple(self._clusters[row] for row in np.flatnonzero(rows))
 
     def _harmed_us(self, row: int, column: int, now_us: int) -> int:
         start_us, began_us = self._experiment.start_us, int(self.monitor.began_s[row, column] * SECOND_US)
@@ -459,7 +425,7 @@ class Suspender:
     def _scope(self, suffering: Flags, reach: float) -> tuple[str, ...]:
         """An incident in a few clusters does not interrupt the others."""
         most = reach > 0.5 and suffering.sum() > max(1, self.exposure.treated.sum() / 4)
-        return () if most else self._named(suffering)
+        return () if most else self.exposure.named(suffering)
 
     def _patience_us(
         self, one: Suspension, suspensions: list[Suspension], cell: tuple[int, int], reach: float

@@ -87,7 +87,7 @@ def despite_suspicion(found: Results, history: History) -> Conclusion | None:
     in_force = [one for one in history.suspensions if one.until_us is None and found.running]
     if in_force and found.verdict in ("better", "no_difference", "undecided"):
         cause = f"treatment is suspended on {in_force[-1].where}, because {in_force[-1].trip}"
-        remedy = "The experiment halts itself if treatment is the cause, and otherwise resumes."
+        remedy = in_force[-1].trip.outlook
         steps = found.next_steps if found.verdict == "undecided" else ()
         return Conclusion("undecided", cause, found.reasons, (_LOOK, *steps), remedy)
     left_open = found.verdict == "undecided" and not found.running

@@ -62,7 +62,7 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
         news = [one for one in history.suspended(now_us) if one.suspect and one.from_us > self.suspended_us]
         if not news:
             return self
-        text = f"{history.name} is suspended, because {news[-1].trip}. It will resume or halt by itself."
+        text = f"{history.name} is suspended, because {news[-1].trip}. {news[-1].trip.outlook}"
         after = msgspec.structs.replace(self, suspended_us=news[-1].from_us)
         return after._owing("suspended", history, now_us, text, news[-1].trip)
 

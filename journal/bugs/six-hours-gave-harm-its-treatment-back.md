@@ -1,0 +1,17 @@
+# Harm that outlasted six suspended hours got its treatment back
+
+**Found by** reading the manual.
+
+**How it showed.** Half of all requests still failed six hours after treatment was withdrawn. It resumed, the level became usual, and the suspicion was dropped.
+
+**Cause.** Whatever lasted so long was taken for an unrelated change. A treatment that has broken something for good looks the same.
+
+**Fix.** Clusters whose harm is severe, which is past a limit or ten times as bad, stay suspended until it ends or an edit accepts the level. The others resume. The end of such harm is no evidence.
+A watch gives up on no suspension in its first ten minutes, and uses stored levels of any age while one is in force, since the seals may hold only harm.
+
+**What stays.** Harm of two to ten times still resumes after six hours, and so does lost traffic. Real metrics double for good, and clusters are drained. Each would end half of the sound runs that met it. A limit makes any level severe.
+
+**An older test.** It asked that a lasting threefold change resume within 1,000 s, and halved traffic within 1,200 s. Harm that takes twenty minutes to heal sends the same numbers for that long, and ran for
+[141 hours](../stay-on-control.md) under that rule. So those limits cannot come back beside `test_harm_that_takes_twenty_minutes_to_heal_does_not_get_its_treatment_back`.
+
+**Tests.** The last two in `tests/halting/test_suspending.py`, and `test_an_edit_that_accepts_a_lasting_level_lifts_its_suspension`.
