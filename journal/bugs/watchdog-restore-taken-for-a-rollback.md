@@ -4,10 +4,17 @@
 
 **How it showed.** An agent was killed, and its successor started at once in another folder. The old watchdog set control again, and no later block got treatment.
 
-**Cause.** `Handovers.explain` goes by time alone. It excuses control only around an overlap of two agents' connections, and then excuses a person's rollback too.
+**Cause.** `Handovers` went by time alone. It excused control only around an overlap of two agents' connections, and then excused a person's rollback too.
 
 **Fix.** An agent that inherits a pending restore which its own folder lacks holds control until the last watchdog must have ended: for `--timeout`, until control is serving, and 2 s more. It then has the ledger store its restore again, since the watchdog's last word clears that. That time is excluded from a treatment block. Excusing control for as long was rejected, since it would undo a person's rollback.
 
-**Still open.** Around an overlap, a person's rollback is still undone. The other agent's control has the same bytes, so that agent must stop writing it: as it starts, by trusting the restore that the ledger already has, and as it stops, by leaving the target to the one that stays.
+**The reverse.** Around an overlap, a person's rollback was undone. Now control is a rollback until its writer says otherwise. An agent that starts beside another leaves a serving treatment alone.
+One that stops, and a watchdog, report when they replaced treatment (`undone_us`). The agent that stays lifts only the rollbacks that it saw after that, and holds control as above.
+An agent of 0.6.0 reports nothing, so its leaving stands for that word, for the 10 s before.
 
-**Test.** `tests/agent/test_lost_track.py`, where the open half is an expected failure.
+To leave the target to the agent that stays was rejected: two that stop together would each leave it to the other, on treatment.
+
+**Cost.** An overlapping handover excludes `--timeout` and 2 s, where it took a moment. If the one that leaves cannot reach a server, its control stands as a rollback, and `status` says so.
+A slow target that prints no `converging` could hide the other's write, so its whole overlap is excluded. A rollback in the last `--poll` before the newcomer's first reading is known to nobody, and is still overwritten.
+
+**Test.** `tests/agent/test_lost_track.py`, and the handovers in `tests/agent/test_vouching.py`.

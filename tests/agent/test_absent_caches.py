@@ -85,7 +85,6 @@ def test_a_watchdog_leaves_a_restarted_cache_to_its_new_agent(rig, cache):
     until(lambda: cache.policy() == LFU and not rig.troubles())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to the old watchdog it has only restarted")
 def test_a_cache_that_is_replaced_at_once_under_a_new_name_stays_retired(rig, cache):
     own = "--cluster", rig.create(), "--valkey", cache.url, "--name"
     old = Agent(rig, *own, "old")
@@ -98,6 +97,7 @@ def test_a_cache_that_is_replaced_at_once_under_a_new_name_stays_retired(rig, ca
     cache.start()
     Agent(rig, *own, "new")
     until(lambda: not alive(watchdog))
+    until(lambda: cache.policy() == LFU)  # The new agent has reported.
     assert "old" not in rig.troubles()
 
 

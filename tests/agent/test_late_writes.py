@@ -5,11 +5,9 @@ import json
 import msgspec
 import pytest
 
-from switchback.agent.targets.handovers import Handovers
 from switchback.agent.targets.left_behind import LeftBehind
 from switchback.agent.targets.observer import Look, Observer
 from switchback.agent.targets.pending import PendingRestore
-from switchback.agent.targets.specs import CommandSpec
 from switchback.agent.targets.target import Reading, Usage
 from tests.agent.rig import LFU, LRU, Agent, Cache
 from tests.agent.test_halt_reach import POOLS, kill_with_its_watchdog
@@ -88,39 +86,12 @@ def test_an_overlapping_hand_over_is_no_rollback(rig, cache):
     old = Agent(rig, *own, "--state-dir", rig.folder / "old")
     until(lambda: cache.policy() == LFU)
     new = Agent(rig, *own, "--state-dir", rig.folder / "new")
-    until(lambda: LRU in new.said() and cache.policy() == LFU)  # Either may be the one to set that again.
+    until(lambda: sum(node["connected"] for node in rig.json("nodes", own[1])) == 2)
     cache.await_readings(21)
-    until(lambda: cache.policy() == LFU)
+    assert cache.policy() == LFU and LRU not in new.said()
     old.process.terminate()
     old.process.wait(60)
     until(lambda: cache.policy() == LFU and not rig.troubles())
-
-
-def test_only_a_rollback_that_comes_with_another_agent_is_put_down_to_it():
-    handovers = Handovers(2 * S)
-    assert handovers.explain(["alone"], False, 0) == set()
-    assert handovers.explain(["as it came"], True, 60 * S) == {"as it came"}
-    assert handovers.explain(["between"], True, 120 * S) == set()
-    assert handovers.explain(["as it left"], True, 180 * S) == set()
-    assert handovers.explain([], False, 181 * S) == {"as it left"}
-    assert handovers.explain(["later"], False, 185 * S) == {"as it left"}
-    assert handovers.explain([], False, 240 * S) == set()
-
-
-def test_a_watchdogs_run_of_writes_is_no_rollback():
-    handovers = Handovers(S + S // 10)
-    handovers.explain([], True, 0)
-    for at_us in range(60 * S, 64 * S, S // 4):
-        assert handovers.explain(["e"], False, at_us) == {"e"}
-    assert handovers.explain(["e"], False, 70 * S) == set()
-
-
-def test_a_watchdogs_slow_first_write_is_no_rollback():
-    handovers = Handovers(CommandSpec([], [], [], timeout_s=3).lands_within_us)
-    handovers.explain([], True, 0)
-    handovers.explain([], False, 60 * S)
-    assert handovers.explain(["e"], False, 63 * S) == {"e"}
-    assert handovers.explain(["e"], False, 90 * S) == set()
 
 
 def test_what_is_owed_to_a_server_that_returns_outlasts_a_restart():

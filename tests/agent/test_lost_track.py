@@ -11,7 +11,6 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.agent.targets.driver import Driver
-from switchback.agent.targets.handovers import Handovers
 from switchback.agent.targets.left_behind import LeftBehind
 from switchback.agent.targets.observer import Observer
 from switchback.agent.targets.pending import PendingRestore
@@ -36,15 +35,14 @@ from tests.schedule.world import T0, experiment
 
 ON_TREATMENT = PendingRestore(instance="first", saves=0).adding({"pool": CONTROL}, [{"pool": TREATMENT}])
 PLAN = BlockPlan("e", 0, 1, Arm.TREATMENT, 100 * S, 200 * S, 0, 0, 100 * S, ("ms",))
-is_open = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 
 
 def successor(target=None, pending=ON_TREATMENT):
     """Its agent has found a pending restore in its folder, and has not reached a server yet."""
     watch = Mock(duty=Duty(pending, True))
-    watch.orders.spec = Mock(lands_within_us=S, timeout_s=1, converges_us=0)
+    watch.orders.spec = Mock(timeout_s=1, converges_us=0)
     stream = Mock(ready=False, question=None, news=asyncio.Event(), grant_state=GrantState((), 0, None))
-    stream.configure_mock(first_state=None, now=lambda: None)
+    stream.configure_mock(first_state=None, now=lambda: None, link=Mock(grant=None))
     membership, folder = Mock(claim=lambda _, pending: pending, twin=None), Mock(owed_age_us=lambda: 60 * S)
     return Driver(target, Observer(["pool"], S, None), stream, folder, watch, membership, S, SystemClock())
 
@@ -218,9 +216,3 @@ def test_a_halt_is_not_blamed_for_a_change_that_its_successor_is_making(monkeypa
     first = replace(History.begin(experiment()), horizon=4, halted_us=T0 + S)
     reach = Reach("a", [converging], [], 0, [])
     assert bool(list(exposures(first, [experiment(name="second")], [reach], (), T0 + 3600 * S))) != has_served
-
-
-@is_open
-def test_a_rollback_by_hand_stands_though_another_agent_starts_soon_after():
-    (handovers := Handovers(5 * S)).explain({"e"}, False, 100 * S)
-    assert not handovers.explain((), True, 109 * S)

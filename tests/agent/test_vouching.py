@@ -14,9 +14,10 @@ from switchback.agent.targets.specs import CommandSpec
 from switchback.agent.targets.target import Reading, Usage
 from switchback.agent.targets.watchdog import Duty
 from switchback.clock import Interval
+from switchback.ledger.targets import Targets
 from switchback.node.stamper import Choice, Decision
 from switchback.wire.stamp import Arm
-from switchback.wire.vouch import CacheState
+from switchback.wire.vouch import CacheReport, CacheState
 from tests.agent.test_lost_track import ON_TREATMENT
 from tests.agent.test_parts import GOOD, STAMP, witnessed
 from tests.agent.test_rules import CONTROL, TREATMENT, S
@@ -100,6 +101,78 @@ async def test_an_agent_that_stops_does_not_vouch_for_the_old_value():
     agent.driver.stop()
     await agent.run(1)
     assert not await agent.run(3)
+
+
+def hear(agent, undone_us, is_shared=False):
+    agent.grant.cache, agent.grant.name_is_shared = CacheState(0, undone_us=undone_us), is_shared
+
+
+@pytest.mark.parametrize("rolled_back_in", range(3))
+async def test_a_rollback_by_hand_stands_though_another_agent_starts_or_stops_about_then(rolled_back_in):
+    agent = Driven(pool := Pool(CONTROL, takes_s=0), CacheState(0, agent=1, undone_us=S))
+    assert await agent.run(5)
+    for turn, is_shared in enumerate([False, True, False]):
+        hear(agent, S, is_shared)
+        await agent.run(3)
+        if turn == rolled_back_in:
+            pool.set(CONTROL)
+            changes = list(pool.changes)
+        await agent.run(1)
+    await agent.run(100)
+    assert pool.changes == changes
+
+
+@pytest.mark.parametrize("takes_s", [0, 15])
+@pytest.mark.parametrize("told_after_s", [0, 5, 30])
+async def test_a_leaving_agent_s_control_is_no_rollback_and_a_later_one_by_hand_is(told_after_s, takes_s):
+    agent = Driven(pool := Pool(CONTROL, takes_s), None)
+    assert await agent.run(30)
+    hear(agent, 0, is_shared=True)
+    await agent.run(2)
+    pool.set(CONTROL)
+    await agent.run(told_after_s)
+    hear(agent, pool.changes[-1][0])
+    assert await agent.run(50)
+    pool.set(CONTROL)
+    agent.pool.now_us += takes_s * S
+    await agent.run(100)
+    assert pool.changes[-1][1] == CONTROL
+
+
+@pytest.mark.parametrize("undone_us", [0, None], ids=["it says", "of 0.6.0"])
+async def test_an_agent_that_replaces_another_writes_nothing_until_that_has_left(undone_us):
+    last = CacheState(0, pending_restore=ON_TREATMENT.encode(), agent=1, undone_us=undone_us)
+    agent = Driven(pool := Pool(TREATMENT, takes_s=0), last, is_shared=True)
+    agent.stream.has_committed.return_value = False
+    await agent.run(20)
+    assert len(pool.changes) == 1
+    agent.stream.has_committed.return_value = True
+    pool.set(CONTROL)
+    await agent.run(2)
+    hear(agent, pool.changes[-1][0] * (undone_us is not None))
+    assert await agent.run(20)
+
+
+def test_the_ledger_keeps_a_leaving_agent_s_word_though_the_other_has_spoken_since():
+    targets = Targets()
+    for state in CacheState(9, undone_us=0), CacheState(8, undone_us=7), CacheState(10, undone_us=0):
+        targets.take("v", CacheReport(state=state), [], 10)
+    assert targets.state_of("v") == CacheState(10, undone_us=7)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(
+    ("instance", "pending", "retires"), [(5, b"", True), (6, b"", False), (5, b"{}", False)]
+)
+def test_a_cache_that_came_back_is_retired_only_if_another_name_has_it(instance, pending, retires, order):
+    old, new = (
+        CacheState(9, pending_restore=pending, returned_as=5),
+        CacheState(9, agent=1, instance=instance),
+    )
+    targets = Targets()
+    for name, state in [("old", old), ("new", new)][::order]:
+        targets.take(name, CacheReport(state=state), [], 10)
+    assert [name for name, each in targets.known.items() if each.retired_us] == ["old"] * retires
 
 
 OLD, NEW = GOOD._replace(may_have_moved=True), Reading({"p": "lru"}, instance="new")

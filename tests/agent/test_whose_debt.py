@@ -45,7 +45,6 @@ def test_an_old_folder_does_not_undo_what_was_shipped_since(rig, cache):
     until(lambda: cache.policy() == LFU)
     kill_with_its_watchdog(first)
     mark_gone(rig, own[1])
-    time.sleep(1)  # Within a second, an agent cannot tell which word is the later.
     second = Agent(rig, *own, "--state-dir", rig.folder / "two")
     until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
     second.process.terminate()
@@ -58,15 +57,16 @@ def test_an_old_folder_does_not_undo_what_was_shipped_since(rig, cache):
     assert cache.policy() == LFU
 
 
-TOO_CLOSE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only clocks order the two.")
-
-
-@pytest.mark.parametrize("later_s", [2, pytest.param(0.5, marks=TOO_CLOSE)])
-def test_a_later_agent_s_word_that_control_is_back_outranks_an_old_folder(later_s):
-    last = CacheState(int(later_s * S), agent=1, instance=digest_of(ON_TREATMENT.instance))
+@pytest.mark.parametrize(
+    ("later_s", "agent", "is_owed"), [(2, 1, False), (0.5, 1, False), (0.5, 7, True), (-30, 1, True)]
+)
+def test_a_later_agent_s_word_that_control_is_back_outranks_an_old_folder(later_s, agent, is_owed):
+    """The last two are the folder's own agent, and a word that a backup has brought back."""
+    last = CacheState(int(later_s * S), agent=agent, instance=digest_of(ON_TREATMENT.instance))
     stream = Mock(first_state=last, now=lambda: Interval(60 * S, 60 * S))
-    keeper = Keeper(Mock(owed_age_us=lambda: 60 * S), stream, ON_TREATMENT)
-    assert not keeper.inherit(State().inheriting(ON_TREATMENT, ON_TREATMENT.movable), None).pending
+    keeper = Keeper(Mock(owed_age_us=lambda: 60 * S, owed_by=lambda: 7), stream, ON_TREATMENT, 8)
+    state = keeper.inherit(State().inheriting(ON_TREATMENT, ON_TREATMENT.movable), None)
+    assert bool(state.pending) == is_owed
 
 
 def test_a_cache_that_was_retired_on_treatment_is_restored_from_its_folder(rig, cache):

@@ -15,6 +15,10 @@ from switchback.errors import InputError
 from switchback.node.spool.folder import make_private
 
 
+class _Writer(msgspec.Struct):
+    agent: int = 0
+
+
 class StateDir:
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -63,8 +67,15 @@ class StateDir:
             return (time.time_ns() - (self.path / "control.json").stat().st_mtime_ns) / 1000
         return 0
 
-    def owe(self, pending: PendingRestore) -> None:
-        write_secret(self.path / "control.json", msgspec.json.encode(pending))
+    def owed_by(self) -> int:
+        """The agent that wrote it down, as `CacheState` names it. 0 if that is not known."""
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode((self.path / "control.json").read_bytes(), type=_Writer).agent
+        return 0
+
+    def owe(self, pending: PendingRestore, agent: int = 0) -> None:
+        fields = msgspec.structs.asdict(pending) | {"agent": agent}
+        write_secret(self.path / "control.json", msgspec.json.encode(fields))
 
 
 def _try_lock(descriptor: int) -> bool:

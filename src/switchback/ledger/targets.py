@@ -56,6 +56,13 @@ class Target(msgspec.Struct, array_like=True):
     def left_on_treatment(self) -> bool:
         return self.state is not None and (self.state.trouble == "left_on_treatment" or self.state.may_return)
 
+    def take_state(self, state: CacheState, at_us: int) -> None:
+        last = self.state or state
+        undone_us = max((one.undone_us for one in (last, state) if one.undone_us is not None), default=None)
+        if state.at_us >= last.at_us:
+            last = msgspec.structs.replace(state, at_us=min(state.at_us, at_us))
+        self.state = msgspec.structs.replace(last, undone_us=undone_us)
+
 
 class CacheTrouble(msgspec.Struct, frozen=True):
     cluster: str
@@ -102,8 +109,9 @@ class Targets(msgspec.Struct, array_like=True):
         if report.retired_us is not None and target.retired_us is None:
             target.retired_us = min(report.retired_us, at_us)
         if state:
-            if target.state is None or state.at_us >= target.state.at_us:
-                target.state = msgspec.structs.replace(state, at_us=min(state.at_us, at_us))
+            before = target.state
+            target.take_state(state, at_us)
+            self._retire_renamed(before, state, at_us)
             unsealed = {(plan.experiment, plan.version) for plan in plans}
             target.unaffected = [each for each in target.unaffected if each in unsealed]
         if report.unaffected:
@@ -133,6 +141,17 @@ class Targets(msgspec.Struct, array_like=True):
                         by_cause[each.cause] = union(by_cause.get(each.cause, ()), span)[:_MAX_SPANS]
         if state and report.retired_us is not None:
             self._forget_retired(min((plan.start_us for plan in plans), default=at_us))
+
+    def _retire_renamed(self, before: CacheState | None, state: CacheState, at_us: int) -> None:
+        """A retired cache that came back, and has an agent under another name, needs none under the old."""
+        instance = state.returned_as or state.instance
+        if not instance or (before and instance == (before.returned_as or before.instance)):
+            return
+        states = [(one, one.state) for one in self.known.values() if one.state and one.retired_us is None]
+        if any(its.instance == instance for _, its in states):
+            for target, its in states:
+                if its.returned_as == instance and not its.pending_restore:
+                    target.retired_us = at_us
 
     def state_of(self, name: str) -> CacheState | None:
         """None if no target has the name."""

@@ -87,6 +87,11 @@ class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """These two are drawn by the agent, and made from the cache's run id. 0 if it is not known."""
     may_return: bool = False
     """It left its deployment and is not known to have stopped, so it may be serving, or come back."""
+    undone_us: Instant | None = None
+    """When a stopping agent, or a watchdog, last began to replace treatment with control. The ledger keeps
+    the latest of any state, for an agent that stays. None if none of its agents has said."""
+    returned_as: Count = 0
+    """From a watchdog: the `instance` that answers at a retired cache's address."""
 
 
 class Duty(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -32,13 +32,14 @@ from switchback.agent.targets.rules import (
     needs_no_reading,
 )
 from switchback.agent.targets.silence import Silence
-from switchback.agent.targets.state import UNSETTLED, Phase, State
+from switchback.agent.targets.state import UNSETTLED, Phase, State, Write
 from switchback.agent.targets.target import Reading, Target, TargetDownError, TargetError
 from switchback.agent.targets.wants import asked, unaffected_by, wants_of
 from switchback.agent.targets.watchdog import Duty, Watch
 from switchback.clock import SECOND_US, Clock
 from switchback.node.stamper import Decision, due
 from switchback.wire.batch import Death
+from switchback.wire.messages import Grant
 from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheAnswer, CacheState, Trouble
 
 _LEDGER_WAIT_US = 5 * SECOND_US
@@ -54,6 +55,10 @@ _CUT_OFF = (
 _OTHER_WRITES = (
     "Something else has written its configuration more than once between two readings. That could hide a "
     "change, so the time between those readings is excluded. Have it write once at a time, or shorten --poll."
+)
+_HIDDEN_WRITES = (
+    "Another agent of its name is running, and --read may not show its changes, so its cluster is excluded. "
+    'Stop one of them, or print "converging": true during a change, and false otherwise.'
 )
 
 Troubles = dict[str, Trouble | None]
@@ -83,12 +88,12 @@ class Driver:
         self._clock = clock
         found = watch.duty.pending
         self._state = State().inheriting(found, found.movable)
-        self._keeper = Keeper(state_dir, stream, found)
-        self._handovers = Handovers(poll_us + watch.orders.spec.lands_within_us + SECOND_US)
+        self._keeper = Keeper(state_dir, stream, found, observer.agent)
+        self._handovers = Handovers(None)
+        self._undone_us = self._asked_us = 0
         self._stopping = False
         self._began_us = self._read_us = clock.monotonic_us()
-        timeout_us = int(watch.orders.spec.timeout_s * SECOND_US)
-        self._last_watchdog: LastWatchdog | None = LastWatchdog(self._began_us + timeout_us)
+        self._last_watchdog: LastWatchdog | None = None
         self._silence = Silence()
         self._read_took_us = 0
         self._answer: CacheAnswer | None = None
@@ -157,13 +162,15 @@ class Driver:
         if isinstance(observed, Reading):
             in_use = (asked(self._target.settings, decision) for decision in decisions.values())
             stray = self._state.moved(observed).difference(*in_use)  # An edit may have dropped a setting.
-            if stray or self._keeper.left_behind.unwatched:
+            if stray or self._keeper.left_behind.unwatched or self._may_hide_writes(observed):
                 self._observer.interrupt()
             self._observer.doubt(self._state.settings_in(*UNSETTLED))
         if self._observer.wants_a_cut:
             self._stream.cut_wanted.set()
         if step.stuck:
             self._stream.spool.note_deaths(Death(self._stream.spool.origin.node, ended_us, ended_us))
+        if self._stopping and self._state.undoes_treatment(observed) and (now := self._stream.now()):
+            self._undone_us = now.low_us
         await self._keep(troubles, step.not_back)
         if step.action is Action.APPLY:
             await self._apply(troubles)
@@ -172,14 +179,15 @@ class Driver:
         return min(until_us, ended_us + self._poll_us)
 
     def _outwait_last_watchdog(self, observed: Reading | TargetError, now_us: int) -> None:
-        if not (self._last_watchdog and self._keeper.inherited):
-            return
         is_on_control = isinstance(observed, Reading) and not self._state.moved(observed)
-        if self._observer.name_is_shared or not self._keeper.is_from_elsewhere:
-            self._last_watchdog = None
-        elif not self._last_watchdog.may_be_at_work(is_on_control, now_us):
+        if self._last_watchdog and not self._last_watchdog.may_be_at_work(is_on_control, now_us):
             self._last_watchdog = None
             self._distrust_ledger()
+
+    def _may_hide_writes(self, reading: Reading) -> bool:
+        """Those of another agent, while they spread."""
+        is_slow = self._watch.orders.spec.converges_us > 0
+        return self._observer.name_is_shared and is_slow and not reading.tells
 
     def _distrust_ledger(self) -> None:
         self._keeper.distrust_ledger()
@@ -212,7 +220,8 @@ class Driver:
         member, now = self._membership, self._stream.now()
         wanted = Wanted(frozenset(self._target.settings))
         if not self._last_watchdog:  # That would undo a treatment, and tell the ledger that none is pending.
-            wanted = wanted._replace(recorded=self._keeper.recorded(self._state.pending))
+            recorded = self._keeper.recorded(self._state.pending)
+            wanted = wanted._replace(recorded=recorded, is_shared=self._observer.name_is_shared)
         if (
             now
             and self._keeper.inherited
@@ -226,10 +235,10 @@ class Driver:
     def _choose(self, observed: Observed, now_us: int, decisions: Mapping[str, Decision]) -> Step:
         before, wanted = self._state, self._wanted(decisions)
         step = choose(before, wanted, observed, now_us, self._watch.orders.spec.converges_us)
-        new = step.state.rolled_back - before.rolled_back
-        by_agents = self._handovers.explain(new, self._observer.name_is_shared, now_us)
+        if now := self._stream.now():
+            self._handovers.note(step.state.rolled_back - before.rolled_back, now.high_us)
         granted = {grant.name for grant in self._stream.grant_state.experiments}
-        self._state = step.state._replace(rolled_back=(step.state.rolled_back & granted) - by_agents)
+        self._state = step.state._replace(rolled_back=step.state.rolled_back & granted)
         if isinstance(observed, Reading):
             _log_news(before, self._state, observed)
         return step
@@ -271,9 +280,30 @@ class Driver:
         if self._stream.ready and not self._keeper.inherited:
             self._state = self._keeper.inherit(self._state, reading)
             self._membership.observer = self._observer
+            self._handovers, grant = Handovers(self._stream.first_state), self._stream.link.grant
+            if self._keeper.is_from_elsewhere and not (grant and grant.name_is_shared):
+                timeout_us = int(self._watch.orders.spec.timeout_s * SECOND_US)
+                self._last_watchdog = LastWatchdog(self._began_us + timeout_us)
+
+    def _follow_others(self, grant: Grant, now_us: int) -> None:
+        """The control that another has set may still be spreading, so it is seen through before treatment."""
+        monotonic_us = self._clock.monotonic_us()
+        if (explained := self._handovers.hear(grant.cache, grant.name_is_shared, now_us)) is not None:
+            writes = self._state.writes | dict.fromkeys(self._state.treated, Write(Phase.UNFINISHED, {}))
+            self._state = self._state._replace(writes=writes, rolled_back=self._state.rolled_back - explained)
+            timeout_us = int(self._watch.orders.spec.timeout_s * SECOND_US)
+            self._last_watchdog = LastWatchdog(monotonic_us + timeout_us)
+        if (
+            self._handovers.may_explain(self._state.rolled_back)
+            and monotonic_us - self._asked_us >= SECOND_US
+        ):
+            self._asked_us = monotonic_us
+            self._stream.link.renew()  # No grant is sent for a watchdog's word.
 
     def _follow_grant(self) -> None:
         name_is_shared = bool((grant := self._stream.link.grant) and grant.name_is_shared)
+        if grant and self._keeper.inherited and (now := self._stream.now()):
+            self._follow_others(grant, now.low_us)
         if self._observer.name_is_shared and not name_is_shared:
             self._distrust_ledger()
         self._observer.name_is_shared = name_is_shared
@@ -336,6 +366,8 @@ class Driver:
             ] = None
         if observer.name_is_shared and observer.hit_metric:
             troubles["Another agent of its name is running, so its lookups are named as dropped."] = None
+        if isinstance(observed, Reading) and self._may_hide_writes(observed):
+            troubles[_HIDDEN_WRITES] = "converging"
         if observer.had_other_writes:
             troubles[_OTHER_WRITES] = None
         if self._stream.halted_here:
@@ -376,6 +408,7 @@ class Driver:
                 *(now.low_us, worst, detail, stored, self._answer, tuple(sorted(state.rolled_back))),
                 driven=observer.driven,
                 agent=observer.agent,
+                undone_us=self._undone_us,
                 instance=digest_of(None if observer.unreadable or not state.last else state.last.instance),
             )
             is_news = (worst, new.rolled_back, detail) != (last.trouble, last.rolled_back, last.detail)

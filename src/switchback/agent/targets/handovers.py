@@ -1,15 +1,12 @@
-"""Telling a rollback by hand from the control that another agent of the same name sets. No I/O.
+"""What an agent must know of the others of its name, which set control as they leave. No I/O."""
 
-That agent sets control as it starts, and it or its watchdog does so again as it stops.
-"""
-
-import math
 from collections.abc import Collection
 
 from switchback.clock import SECOND_US
+from switchback.wire.vouch import CacheState
 
-HANDOVER_US = 10 * SECOND_US
-"""The servers say within this time that such an agent has come or gone."""
+UNTOLD_US = 10 * SECOND_US
+"""An agent that does not say when it sets control has done so within this time before it leaves."""
 NOTICE_US = 2 * SECOND_US
 """For a watchdog to see that it is done, and tell the servers."""
 
@@ -30,21 +27,32 @@ class LastWatchdog:
 
 
 class Handovers:
-    def __init__(self, late_us: int) -> None:
-        """A write that is begun shows in a reading within `late_us`."""
-        self._late_us = late_us
-        self._overlaps, self._changed_us = False, -math.inf
-        self._until_us = -math.inf
-        self._rolled_back_us: dict[str, int] = {}
+    """Control in place of treatment is a rollback by hand, until its writer says that it was an agent.
 
-    def explain(self, new: Collection[str], overlaps: bool, now_us: int) -> set[str]:
-        """The rollbacks, `new` or recent, that came just as such an agent did, or as it left."""
-        if overlaps != self._overlaps:
-            self._overlaps, self._changed_us = overlaps, now_us
-            self._until_us = now_us + self._late_us
-        recent = {name: us for name, us in self._rolled_back_us.items() if now_us - us <= HANDOVER_US}
-        self._rolled_back_us = recent | dict.fromkeys(new, now_us)
-        if new and now_us <= self._until_us:  # A watchdog writes again if its write is undone.
-            self._until_us = now_us + self._late_us
-        from_us = self._changed_us - HANDOVER_US
-        return {name for name, us in self._rolled_back_us.items() if from_us <= us <= self._until_us}
+    That agent found treatment, so it excuses no rollback that was seen before its write.
+    """
+
+    def __init__(self, first: CacheState | None) -> None:
+        """`first` is what the ledger had when this agent started."""
+        self._undone_us = (first and first.undone_us) or 0
+        self._is_untold = bool(first and first.agent and first.undone_us is None)
+        """It is replacing an agent of 0.6.0, which does not say."""
+        self._overlaps = False
+        self._seen_us: dict[str, int] = {}
+
+    def note(self, rolled_back: Collection[str], now_us: int) -> None:
+        self._seen_us |= dict.fromkeys(rolled_back, now_us)
+
+    def may_explain(self, rolled_back: Collection[str]) -> bool:
+        return not self._seen_us.keys().isdisjoint(rolled_back)
+
+    def hear(self, latest: CacheState | None, overlaps: bool, now_us: int) -> set[str] | None:
+        """The rollbacks that another's control explains, or None unless there is news of one."""
+        undone_us = (latest and latest.undone_us) or 0
+        if self._is_untold and self._overlaps and not overlaps:
+            undone_us = now_us - UNTOLD_US
+        self._overlaps, self._is_untold = overlaps, self._is_untold and overlaps
+        if undone_us <= self._undone_us:
+            return None
+        self._undone_us = undone_us
+        return {name for name, seen_us in self._seen_us.items() if seen_us >= undone_us}

@@ -16,8 +16,8 @@ _CLOCK_ERROR_US = SECOND_US
 
 
 class Keeper:
-    def __init__(self, state_dir: StateDir, stream: AgentStream, found: PendingRestore) -> None:
-        """`found` is what the folder had."""
+    def __init__(self, state_dir: StateDir, stream: AgentStream, found: PendingRestore, agent: int) -> None:
+        """`found` is what the folder had, and `agent` is as in `CacheState`."""
         self.inherited = False
         """It has heard what the ledger had."""
         self.is_from_elsewhere = False
@@ -25,7 +25,8 @@ class Keeper:
         self.left_behind = LeftBehind()
         self._state_dir = state_dir
         self._stream = stream
-        self._found_on = found.instance
+        self._agent = agent
+        self._found_on, self._found_by = found.instance, state_dir.owed_by()
         self._written = self._recorded = PendingRestore()
 
     def inherit(self, state: State, reading: Reading | None) -> State:
@@ -36,7 +37,10 @@ class Keeper:
         state = state._replace(rolled_back=state.rolled_back.union(last.rolled_back))
         stored = PendingRestore.decode(last.pending_restore)
         self.left_behind.inherit(last.pending_restore)
-        is_later = last.at_us > now.high_us - self._state_dir.owed_age_us() + _CLOCK_ERROR_US
+        later_us = last.at_us - (now.high_us - self._state_dir.owed_age_us())
+        # The folder's agent spoke before it applied anything, so another's word is later, or from a backup.
+        is_anothers = self._found_by not in (0, last.agent)
+        is_later = later_us > (-_CLOCK_ERROR_US if is_anothers else _CLOCK_ERROR_US)
         self.is_from_elsewhere = bool(last.agent and stored.with_treatment - state.pending.with_treatment)
         restarted = reading and reading.instance != self._found_on
         # No agent applies what the ledger lacks, so its later word on this server is the whole truth.
@@ -70,7 +74,8 @@ class Keeper:
         """Why it could not. A full disk must not stand in control's way, and others have a copy too."""
         if pending != self._written:
             try:
-                await asyncio.to_thread(self._state_dir.owe, pending)
+                agent = self._agent if self.inherited else self._found_by
+                await asyncio.to_thread(self._state_dir.owe, pending, agent)
             except OSError as error:
                 return f"Cannot write down the control to restore: {error.strerror}"
             self._written = pending

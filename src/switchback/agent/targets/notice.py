@@ -10,6 +10,7 @@ from switchback.agent.stream import link_config_of, open_stream
 from switchback.agent.targets.left_behind import LeftBehind
 from switchback.agent.targets.observer import Observations
 from switchback.agent.targets.pending import PendingRestore
+from switchback.clock import drift_us
 from switchback.config import ClientConfig
 from switchback.errors import NotFoundError, UnavailableError
 from switchback.node.spool.folder import MemoryFolder
@@ -27,9 +28,17 @@ class TargetName(msgspec.Struct, frozen=True):
 
 
 async def send_notice(
-    target: TargetName, state: CacheState, *, retire: bool, unless_taken_over: bool = False
+    target: TargetName,
+    state: CacheState,
+    *,
+    retire: bool,
+    unless_taken_over: bool = False,
+    undone_us: int = 0,
 ) -> None:
-    """`state` is given the present time. A retired target is taken over once an agent has reported on it."""
+    """`state` is given the present time. A retired target is taken over once an agent has reported on it.
+
+    `undone_us` is on this machine's monotonic clock.
+    """
     link_config = link_config_of(target.config, target.cluster)
     stream = open_stream(link_config, MemoryFolder(), new_stream_id(first_shard=True), target.name, "app")
     stream.describe = lambda: NodeReport(asked=())
@@ -42,6 +51,9 @@ async def send_notice(
     now = stream.now() if stream.ready else None
     if now and (last := stream.first_state) and not (unless_taken_over and last.agent):
         state = replace(state, at_us=now.high_us, rolled_back=last.rolled_back, members=last.members)
+        if undone_us:
+            age_us = link_config.clock.monotonic_us() - undone_us
+            state = replace(state, undone_us=max(0, now.low_us - age_us - drift_us(age_us)))
         if not retire:  # It is the watchdog, which has read the target.
             stored = LeftBehind.of(last.pending_restore).stored_with(
                 PendingRestore.decode(state.pending_restore)

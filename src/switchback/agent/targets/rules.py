@@ -58,6 +58,8 @@ class Wanted(NamedTuple):
     """What the ledger is sure to have."""
     keep_pending: bool = False
     """Restore, but forget nothing yet."""
+    is_shared: bool = False
+    """Another agent of its name runs, so a treatment that is already serving has its restore recorded."""
 
     @property
     def values(self) -> Settings:
@@ -189,8 +191,10 @@ def _after_reading(state: State, wanted: Wanted, reading: Reading, now_us: int) 
         )
         if may_spread and not holds and name not in reading.unknown:
             pending = pending.with_lagging([name])
-        if not holds or now_us >= write.until_us:
-            write = write._replace(reads_as_before=False)
+        if write.reads_as_before and (not holds or now_us >= write.until_us):
+            write = write._replace(
+                reads_as_before=False, overtook_control=write.overtook_control and not holds
+            )
         if write.phase is Phase.CONVERGING and holds and not write.reads_as_before:
             writes[name] = write._replace(phase=Phase.SERVING)
         elif write.phase is Phase.INHERITED and name in treated:
@@ -289,7 +293,10 @@ def _take_on(
             if len(replace(more, served=more.served | dict.fromkeys(values, name)).encode()) > ROOM_BYTES:
                 troubles.append((f"{refusal}: its settings take over {ROOM_BYTES:,} bytes.", "unconfirmed"))
                 continue
-            pending, allowed = more, wanted.recorded.covers(control, values) and name not in state.rolled_back
+            is_recorded = wanted.recorded.covers(control, values) or (
+                wanted.is_shared and reading.holds(values)
+            )
+            pending, allowed = more, is_recorded and name not in state.rolled_back
             arms.append(values if allowed and not _rests(state, values, now_us) else control)
     for each in sorted(pending.control.keys() - reading.values.keys()):
         text = f"An earlier agent left {each!r} to restore. Start this one with --setting {each}."

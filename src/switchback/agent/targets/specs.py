@@ -4,7 +4,6 @@ import msgspec
 
 from switchback.agent.targets.command import Command
 from switchback.agent.targets.valkey.server import Valkey
-from switchback.clock import SECOND_US
 
 
 class _Spec(msgspec.Struct, frozen=True, tag=True, kw_only=True):
@@ -12,11 +11,6 @@ class _Spec(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     """For one call."""
     converges_us: int = 0
     """From the end of an `apply` until its change is serving, at most."""
-
-    @property
-    def lands_within_us(self) -> int:
-        """From the start of an `apply`."""
-        return int(self.timeout_s * SECOND_US) + self.converges_us
 
 
 class ValkeySpec(_Spec, frozen=True):

@@ -16,7 +16,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from switchback.agent.targets.pending import PendingRestore
-from switchback.agent.targets.target import Change, Reading
+from switchback.agent.targets.target import Change, Reading, TargetError
 from switchback.node.stamper import Settings
 
 
@@ -95,6 +95,11 @@ class State(NamedTuple):
         """The settings that may be off control by an agent's doing."""
         unknown = reading.unknown & self.pending.movable & self.writes.keys()
         return self.settings_in(*UNSETTLED).union(self.pending.to_restore(reading), unknown)
+
+    def undoes_treatment(self, observed: Reading | TargetError) -> bool:
+        """Whether the control that it is applying may replace treatment, and not only repeat control."""
+        values = self.applying.values if self.applying else {}
+        return bool(values) and not (isinstance(observed, Reading) and observed.holds(values))
 
     @property
     def treated(self) -> frozenset[str]:

@@ -24,6 +24,7 @@ import msgspec
 
 from switchback.agent.state_dir import StateDir
 from switchback.agent.targets.notice import TargetName, send_notice
+from switchback.agent.targets.observer import digest_of
 from switchback.agent.targets.pending import PendingRestore
 from switchback.agent.targets.rules import (
     READ_PATIENCE_US,
@@ -161,6 +162,7 @@ class _Restorer:
         self._reached = duty.reached
         self._down = False
         self._problem = ""
+        self._undone_us = 0
 
     def step(self, keep_pending: bool = True) -> bool:
         """True if the target needs nothing more.
@@ -174,6 +176,8 @@ class _Restorer:
             step = self._choose(wanted, observed, began_us)
             if step.action is not Action.APPLY:
                 break
+            if self._state.undoes_treatment(observed):
+                self._undone_us = _now_us()
             self._choose(wanted, self._apply(), _now_us())
         self._down = isinstance(observed, TargetDownError) and self._reached
         saved = self._state.pending.saved
@@ -228,7 +232,7 @@ class _Restorer:
                 if done and watched and not self._down:
                     with contextlib.suppress(OSError):
                         self._state_dir.owe(self._state.pending)  # What is left is for the next agent.
-            if watched and told != (told := (done, self._down, self._state.pending.saved)):
+            if watched and told != (told := (done, self._down, self._state.pending.saved, self._undone_us)):
                 self._tell(done)
             if done and watched:
                 break
@@ -247,7 +251,7 @@ class _Restorer:
             pending, last = self._state.pending, self._state.last
             assert last  # It sets nothing here, since an agent in another folder may have taken over.
             self._state = self._state._replace(pending=pending.keeping(pending.not_back(last)))
-            self._tell(done=True, unless_taken_over=True)
+            self._tell(done=True, returned_as=digest_of(last.instance))
 
     def _await_change(self, until_s: float) -> bool:
         """True if the target stops, or answers again, in time and before it has a new agent."""
@@ -278,19 +282,22 @@ class _Restorer:
                 held = True
             yield held or os.getppid() == self._orders.agent_pid
 
-    def _tell(self, done: bool, unless_taken_over: bool = False) -> None:
+    def _tell(self, done: bool, returned_as: int = 0) -> None:
         if self._orders.name is None:
             return
-        state = CacheState(0, "down" if self._down else None, pending_restore=self._state.pending.encode())
+        pending = self._state.pending.encode()
+        state = CacheState(0, "down" if self._down else None, "", pending, returned_as=returned_as)
         if not done:
-            state = CacheState(
-                0, "left_on_treatment", self._problem[:MAX_DETAIL_CHARACTERS], state.pending_restore
-            )
+            state = CacheState(0, "left_on_treatment", self._problem[:MAX_DETAIL_CHARACTERS], pending)
         try:
             with contextlib.suppress(NotFoundError):
                 asyncio.run(
                     send_notice(
-                        self._orders.name, state, retire=self._down, unless_taken_over=unless_taken_over
+                        self._orders.name,
+                        state,
+                        retire=self._down,
+                        unless_taken_over=bool(returned_as),
+                        undone_us=self._undone_us,
                     )
                 )
         except UnavailableError as error:
