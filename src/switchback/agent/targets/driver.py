@@ -32,7 +32,7 @@ from switchback.agent.targets.rules import (
     needs_no_reading,
 )
 from switchback.agent.targets.silence import Silence
-from switchback.agent.targets.state import UNSETTLED, Phase, State, Write
+from switchback.agent.targets.state import UNSETTLED, Phase, State
 from switchback.agent.targets.target import Reading, Target, TargetDownError, TargetError
 from switchback.agent.targets.wants import asked, unaffected_by, wants_of
 from switchback.agent.targets.watchdog import Duty, Watch
@@ -289,8 +289,7 @@ class Driver:
         """The control that another has set may still be spreading, so it is seen through before treatment."""
         monotonic_us = self._clock.monotonic_us()
         if (explained := self._handovers.hear(grant.cache, grant.name_is_shared, now_us)) is not None:
-            writes = self._state.writes | dict.fromkeys(self._state.treated, Write(Phase.UNFINISHED, {}))
-            self._state = self._state._replace(writes=writes, rolled_back=self._state.rolled_back - explained)
+            self._state = self._state.undone_by_another(explained)
             timeout_us = int(self._watch.orders.spec.timeout_s * SECOND_US)
             self._last_watchdog = LastWatchdog(monotonic_us + timeout_us)
         if (

@@ -86,6 +86,11 @@ class State(NamedTuple):
             pending=pending, writes={n: w for n, w in writes.items() if n in pending.control}
         )
 
+    def undone_by_another(self, explained: Collection[str]) -> "State":
+        """Another agent has applied control, which may have landed, and been taken for these rollbacks."""
+        writes = {name: Write(Phase.UNFINISHED, {name: self.pending.control[name]}) for name in self.treated}
+        return self._replace(writes=self.writes | writes, rolled_back=self.rolled_back.difference(explained))
+
     @property
     def unproven(self) -> frozenset[str]:
         """The settings whose value says nothing of what is serving."""
