@@ -10,6 +10,8 @@ comes back or is retired, which both begin a stream under the agent's name.
 """
 
 from collections.abc import Container, Mapping
+from functools import reduce
+from operator import and_
 
 import msgspec
 
@@ -140,6 +142,16 @@ def unit_clashes(streams: Mapping[str, RosterEntry], metrics: Container[str]) ->
     return {metric: set(units) for metric, units in by_metric.items() if len({*units.values()}) > 1}
 
 
+def lacking_terms(streams: Mapping[str, RosterEntry], metrics: Container[str]) -> dict[str, set[str]]:
+    """For each sum that those streams send: all that do, if none of them has one of its terms."""
+    by_metric: dict[str, dict[str, int]] = {}
+    for stream_id, stream in streams.items():
+        for metric, bits in stream.source.lacks if stream.source else ():
+            if metric in metrics:
+                by_metric.setdefault(metric, {})[stream_id] = bits
+    return {metric: set(its if reduce(and_, its.values()) else ()) for metric, its in by_metric.items()}
+
+
 def units_in(state: State, plan: BlockPlan) -> tuple[tuple[str, str], ...]:
     sources = (each.source for each in state.roster.streams.values() if each.source and each.lived_in(plan))
     return tuple(sorted({pair for each in sources for pair in each.units if pair[0] in plan.metrics}))
@@ -149,7 +161,8 @@ def uncertain_in(state: State, plan: BlockPlan) -> list[Missing]:
     """The ports that were away, and the sources whose values cannot be added up."""
     found = list(state.ports.missing_in(plan))
     streams = {key: each for key, each in state.roster.streams.items() if each.source and each.lived_in(plan)}
-    for stream_id in sorted(set[str]().union(*unit_clashes(streams, plan.metrics).values())):
+    named = *unit_clashes(streams, plan.metrics).values(), *lacking_terms(streams, plan.metrics).values()
+    for stream_id in sorted(set[str]().union(*named)):
         stream = streams[stream_id]
         from_us, to_us = max(stream.born_us, plan.start_us), min(stream.ended_us or plan.end_us, plan.end_us)
         found += [Missing(stream_id, stream.node, from_us, to_us, "uncertain")] if from_us < to_us else []
@@ -180,6 +193,8 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
         roster.add_uncertain(stream_id, msgspec.structs.replace(span, to_us=to_us))
     if report.state:
         before_server, stream.source = _server_of(stream), report.state
+        if state.format < 6:  # The server that wrote this log knew no such field.
+            stream.source = msgspec.structs.replace(report.state, lacks=())
         if before_server != _server_of(stream):
             if (its := roster.owners.get(before_server)) and its.stream == stream_id:
                 del roster.owners[before_server]

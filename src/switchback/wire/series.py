@@ -61,6 +61,8 @@ class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """From an OTLP port that has taken a delta: its agent's name. Deltas sent while it is away are lost."""
     units: Annotated[tuple[tuple[Label, Label], ...], Meta(max_length=MAX_METRICS)] = ()
     """Metrics, each with the unit in which this source's values are sent."""
+    lacks: Annotated[tuple[tuple[Label, Count], ...], Meta(max_length=MAX_METRICS)] = ()
+    """Metrics that are sums, each with a bit for every term that none of the agent's sources has shown."""
 
 
 def is_same_start(one_us: int, other_us: int) -> bool:

@@ -7,7 +7,19 @@ from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.points import Reading
 from switchback.agent.series.turnover import Turnover
 from switchback.agent.series.twins import Twins
-from tests.agent.series.meters import Bench, T, attributes, counter, exports, gauge, level, request, rules, us
+from tests.agent.series.meters import (
+    Bench,
+    S,
+    T,
+    attributes,
+    counter,
+    exports,
+    gauge,
+    level,
+    request,
+    rules,
+    us,
+)
 from tests.agent.series.test_increases import ONE, SEEN, SPLIT, page
 from tests.agent.series.test_unknown_increases import asked, relayed
 
@@ -54,7 +66,7 @@ def test_a_crash_just_after_a_first_flush_is_a_shutdown_unless_the_process_stays
     bench = Bench(ONE)
     for at_s in *range(10, 170, 10), 163:
         bench.export(counter("asked_total", (0, at_s, at_s)))
-    assert (bench.cadence.ending(), bench.cadence.ending(outlived=True)) == ("complete", "uncertain")
+    assert (bench.cadence.ending(), bench.cadence.ending(3 * S)) == ("complete", "uncertain")
 
 
 @pytest.mark.parametrize("run_id", ["", "a" * 40])

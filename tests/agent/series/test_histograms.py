@@ -6,13 +6,13 @@ from prometheus_client import CollectorRegistry, Histogram, generate_latest
 from tests.agent.series.meters import MS, Bench, ratio
 
 
-def observed(rule, values, first=None, edit=lambda line: line):
+def observed(rule, values, first=None, edit=lambda line: line, readings=3):
     registry = CollectorRegistry()
     took = Histogram("took", "", registry=registry, buckets=[1, 5, 10, 50, 100, 500])
     if first:
         took.observe(first)
     bench = Bench(rule, uncounted_from_s=1)
-    for at_s in 0, 10, 20:
+    for at_s in range(0, 10 * readings, 10):
         lines = generate_latest(registry).decode().splitlines()
         bench.scrape(at_s, "\n".join(edit(each) for each in lines if "_created" not in each), -50.5)
         for value in values:
@@ -36,8 +36,13 @@ def test_a_sum_that_its_buckets_rule_out_is_invalid_and_named(fault, values, rul
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A sum may be read before its buckets are.")
-def test_a_wrong_sum_is_named_though_each_reading_has_one_value():
+def test_a_wrong_sum_is_named_in_a_source_s_first_few_values():
     assert observed(MS, [70], edit=times(1000)).named("ms")
+
+
+@pytest.mark.parametrize("factor", [1000, 0.001, 1])
+def test_a_wrong_sum_is_named_though_each_reading_has_one_value(factor):
+    assert observed(MS, [70], edit=times(factor), readings=30).named("ms") == [(90, 290)] * (factor != 1)
 
 
 @pytest.mark.parametrize("values", [[100], [50.001], [0, 0], [-30, 2], [9000, 3]], ids=str)

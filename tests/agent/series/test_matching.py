@@ -3,9 +3,13 @@
 import pytest
 
 from switchback.agent.series.peers import Peers
+from switchback.ledger.records import Join
 from switchback.schedule.selectors import matches, parse_selectors
+from switchback.server.results.sources import troubles_of
 from switchback.wire.series import SeriesRule
 from tests.agent.series.meters import ERROR, MS, Bench, counter, gauge, level, ratio
+from tests.ledger.test_ports import Driver, saying, uncertain_in
+from tests.ledger.test_ports import us as ledger_us
 
 
 def twice(bench, text):
@@ -191,17 +195,23 @@ def test_a_counter_is_no_gauge():
 )
 def test_a_term_of_a_sum_is_a_zero_only_once_some_source_has_shown_its_name(rule, first, second):
     bench = twice(Bench(rule, peers=(peers := Peers()), opened_s=10), first)
-    assert bench.named("m") == [(10, 20)] and "No series is named" in bench.said("m")
+    assert bench.meter.lacks == (("m", 0b10),) and "No series is named" in bench.said("m")
     assert bench.included("m") == (10, 10), "the harm watch still sees the other term"
     twice(Bench(rule, peers=peers), second)
     bench = twice(Bench(rule, peers=peers, opened_s=10), first)
-    assert bench.included("m") == (10, 10) and not bench.named("m")
+    assert bench.included("m") == (10, 10) and not bench.named("m") and bench.meter.lacks == (("m", 0),)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An agent knows only its own sources' names.")
-def test_a_sum_over_services_that_different_agents_read_is_not_named():
-    rule = gauge("m", "ready + delayed")
-    assert not any(twice(Bench(rule, opened_s=10), text).named("m") for text in ("ready 1", "delayed 1"))
+@pytest.mark.parametrize(("second", "is_named"), [("delayed 1", False), ("ready 1", True), ("delay 1", True)])
+def test_a_sum_over_services_that_different_agents_read_is_named_only_if_all_lack_a_term(second, is_named):
+    (driver := Driver()).open(0)
+    for name, text in ("a", "ready 1"), ("b", second):
+        meter = (bench := twice(Bench(gauge("x", "ready + delayed"), opened_s=10), text)).meter
+        assert not bench.named("x")
+        driver.apply(Join(name, name, "source", ledger_us(0)))
+        driver.at(50).send(name, 50, cache=saying(problems=tuple(meter.problems()), lacks=meter.lacks))
+    assert bool(troubles_of(driver.ledger.state)) == is_named
+    assert uncertain_in(driver, 0)[:1] == [("a", 0, 60)] * is_named
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from switchback.agent.series.scraper import _page
 from switchback.agent.series.units import spellings
 from switchback.errors import InputError
 from switchback.wire.series import SeriesRule
-from tests.agent.series.meters import Bench, counter, gauge, level, ratio, rules, same_bytes_as, us
+from tests.agent.series.meters import Bench, Line, counter, gauge, level, ratio, rules, us
 from tests.agent.series.test_matching import twice
 
 TOOK = SeriesRule("took", "took", "", 1.0, ("low", "high"))
@@ -225,8 +225,8 @@ def test_only_a_text_page_that_ends_with_its_connection_may_be_cut(headers, body
     ("selector", "own", "other", "first_s"),
     [
         ("errors", "errors", "total_errors", 30),
-        pytest.param("errors", "errors", "errors_total", 10, marks=same_bytes_as("a rename in two deploys")),
-        pytest.param("errors_total", "errors", "total_errors", 10, marks=same_bytes_as("such a rename")),
+        ("errors", "errors", "errors_total", 10),
+        ("errors_total", "errors", "total_errors", 10),
     ],
 )
 def test_a_namesake_is_not_counted_in_an_export_that_lacks_the_metric(selector, own, other, first_s):
@@ -237,17 +237,34 @@ def test_a_namesake_is_not_counted_in_an_export_that_lacks_the_metric(selector, 
     assert bench.settle().included("error") == (500, 3)
 
 
-def test_a_counter_that_had_both_spellings_for_one_deploy_still_counts():
+def deployed(names_at, is_direct, deploy_s=30):
+    """A deploy breaks the process's connection."""
     bench = Bench(ratio("error", "errors_total", "asked"))
     for at_s in range(10, 60, 10):
-        counts = {"asked": 100, "errors": 3} | ({"errors_total": 3} if at_s < 30 else {})
+        bench.line = (Line() if at_s == deploy_s else bench.line) if is_direct else None
+        counts = {"asked": 100} | dict.fromkeys(names_at(at_s), 3)
         bench.export(*(counter(name, (at_s - 10, at_s, n), delta=True) for name, n in counts.items()))
-    assert bench.settle().included("error") == (500, 15)
+    return bench.settle()
 
 
-def test_a_counter_that_a_deploy_spells_otherwise_still_counts():
-    bench = Bench(ratio("error", "errors_total", "asked"))
-    for at_s in range(10, 60, 10):
-        counts = {"asked": 100, "errors_total" if at_s < 30 else "errors": 3}
-        bench.export(*(counter(name, (at_s - 10, at_s, n), delta=True) for name, n in counts.items()))
-    assert bench.settle().included("error") == (500, 15)
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_a_counter_that_had_both_spellings_for_one_deploy_still_counts_and_is_named(is_direct):
+    bench = deployed(lambda at_s: ["errors", *["errors_total"] * (at_s < 30)], is_direct)
+    assert bench.included("error") == (500, 15) and bench.named("error") == [(20, 50)]
+
+
+@pytest.mark.parametrize("is_direct", [False, True])
+@pytest.mark.parametrize("names", [("errors_total", "errors"), ("errors", "errors_total")])
+def test_a_counter_that_a_deploy_spells_otherwise_still_counts(names, is_direct):
+    bench = deployed(lambda at_s: [names[at_s >= 30]], is_direct)
+    assert bench.included("error") == (500, 15) and not bench.named("error")
+
+
+def test_a_namesake_that_was_counted_before_the_metric_first_moved_is_named():
+    bench = deployed(lambda at_s: ["errors_total" if at_s == 30 else "errors"], True, deploy_s=None)
+    assert bench.included("error") == (500, 9) and bench.named("error") == [(0, 30)]
+
+
+def test_namesakes_that_come_by_turns_through_a_collector_are_named():
+    bench = deployed(lambda at_s: ["errors_total" if at_s in (10, 30) else "errors"], is_direct=False)
+    assert bench.named("error") == [(30, 50)]

@@ -1,9 +1,11 @@
 """A source's death is named `unread` from whatever its bytes say, and nothing else is."""
 
+from collections import deque
 from unittest.mock import Mock
 
 import pytest
 
+from switchback.agent.series.cadence import Cadence
 from switchback.agent.series.receiver import _Line
 from switchback.spans import union
 from tests.agent.series.meters import Bench, S, T, counter, gauge, level, ratio, request, same_bytes_as, us
@@ -95,9 +97,10 @@ def test_a_start_that_is_kept_or_is_never_kept_is_no_restart(start_of):
     assert bench.included("memory") == (90, 450) and not bench.named("memory")
 
 
-@same_bytes_as("a process that lives on")
+@same_bytes_as("a process that stalled behind a Collector")
 def test_a_restart_under_one_id_is_a_death_though_the_process_exports_only_gauges():
     bench = Bench(MEMORY, uncounted_from_s=0)
+    bench.line = None
     for at_s in 0, 10, 20, 30, 47, 57:
         bench.export(level("memory", at_s, 5), **ID)
     assert unread(bench.settle().unread) == [(30, 47)]
@@ -125,11 +128,41 @@ def test_a_gap_in_deltas_is_a_death_if_the_connection_broke(port, line, gap_s, c
     assert unread(spans) == [(30, 32)] * has_died
 
 
-@same_bytes_as("a crash just after a first export, at an interval that nothing has shown yet")
-def test_a_job_that_shuts_down_before_its_first_interval_has_not_died():
+@pytest.mark.parametrize(
+    ("connected_s", "peers_every_s", "ending"),
+    [
+        (0, None, "complete"),
+        (0, 15, "complete"),
+        (9, None, "unread"),
+        (0, 1, "unread"),
+        pytest.param(None, None, "complete", marks=same_bytes_as("a crash behind that Collector")),
+    ],
+)
+def test_a_job_that_shuts_down_before_its_first_interval_has_not_died(connected_s, peers_every_s, ending):
     bench = Bench(ratio("m", "asked", "asked"))
+    bench.cadence = Cadence(deque([peers_every_s * S] * 9 if peers_every_s else []))
     bench.export(counter("asked", (10, 11, 100)), **ID)
-    assert bench.cadence.ending() != "unread"
+    assert bench.cadence.ending(connected_s and connected_s * S) == ending
+
+
+@pytest.mark.parametrize(
+    ("late_s", "connection", "has_died"),
+    [(2, "broken", True), (0, "broken", False), (2, "kept", False), (2, "never kept", False)],
+)
+def test_late_gauges_on_a_new_connection_are_a_death(port, line, late_s, connection, has_died):  # noqa: F811
+    first = _Line(Mock(is_closing=lambda: connection == "broken" and line.now_s > 31))
+    second = _Line(Mock(is_closing=lambda: False)) if connection == "broken" else first
+    requests = [
+        (
+            at_s + 0.1,
+            request(level("memory", at_s, 5), **ID),
+            _Line(Mock()) if connection == "never kept" else its,
+        )
+        for at_s, its in ((at_s + late_s, second) if at_s > 30 else (at_s, first) for at_s in range(3, 42, 3))
+    ]
+    port(requests, MEMORY)
+    spans = [span for _, report in line.sent if report for span in report.unread if span[0] < us(35)]
+    assert unread(spans) == [(30, 35)] * has_died
 
 
 def test_a_target_that_is_down_on_a_federated_page_has_died():

@@ -214,7 +214,7 @@ def test_an_early_export_is_no_goodbye_if_the_process_flushes_or_lives_on():
         bench = Bench(ONE)
         for at_s in times_s:
             bench.export(counter("asked_total", (0, at_s, at_s)))
-        return bench.cadence.ending(outlived)
+        return bench.cadence.ending(3_000_000 if outlived else None)
 
     steady = list(range(10, 170, 10))
     assert ending([*steady, 163]) == "complete"

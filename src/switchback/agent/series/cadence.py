@@ -1,9 +1,10 @@
 """What the times of a source's exports say. No I/O, and no clock.
 
 OTLP has no goodbye, and no numbering. But an SDK exports by a timer, and once more when it is shut down. So a
-last export that comes early is a goodbye. A process that has only deltas exports nothing while it is idle,
-which is also how a lost export looks. Only its connection can tell: a request that fails is refused, or
-breaks the connection.
+last export that comes early is a goodbye, and so is a young process's if it exits at once.
+
+A process that has only deltas exports nothing while it is idle, which is also how a lost export looks. Only
+its connection can tell: a request that fails is refused, or breaks the connection.
 """
 
 import statistics
@@ -20,6 +21,8 @@ USUAL_EVERY_US = 60 * SECOND_US
 MISSED_EXPORTS = 3
 """After this many, and no sooner than an exporter's own timeout, a source has gone."""
 EXPORT_TIMEOUT_US = 10 * SECOND_US
+EXIT_WITHIN_US = 2 * SECOND_US
+"""A process that is connected for longer after its last export may have gone on serving."""
 BUSY = 8
 """A process that had something to export so many times in a row is not taken to be idle at the next."""
 REMEMBERED = 16
@@ -119,12 +122,27 @@ class Cadence:
         self._has_deltas |= bool(deltas)
         return (min(gaps)[0], max(to_us for _, to_us in gaps)) if gaps else None
 
-    def ending(self, outlived: bool = False) -> Ending:
-        """Of a source that has stopped exporting. It is `outlived` if its process stayed connected."""
-        if self.said_goodbye():
+    def has_restarted(self, export: Export) -> bool:
+        """Its connection has broken. Gauges have no start, but a new timer first runs a whole turn."""
+        has_only_gauges = not (export.page.points or export.page.unwanted or self._has_deltas)
+        is_late = export.end_us - self.end_us > self.every_us + _DRIFT_US
+        return (
+            has_only_gauges and is_late and self._unbroken_from_us < self.end_us and not self.said_goodbye()
+        )
+
+    def ending(self, connected_us: int | None = None) -> Ending:
+        """Of a source that has stopped exporting. Its own connection lasted so much longer, if known."""
+        outlived = connected_us is not None and connected_us > EXIT_WITHIN_US
+        if self.said_goodbye() or (connected_us is not None and not outlived and self._is_young):
             flushes = any(2 * gap_us <= self.every_us for gap_us in list(self._gaps_us)[1:-1])
             return "uncertain" if outlived or flushes else "complete"
         return "uncertain" if self.may_idle else "unread"
+
+    @property
+    def _is_young(self) -> bool:
+        """Its timer has yet to show, and is probably so slow that few crashes come just after an export."""
+        every_us = statistics.median_high(self._peers_us) if self._peers_us else self.every_us
+        return not (self._gaps_us and len(self._peers_us) > 1) and every_us > 2 * EXIT_WITHIN_US
 
     @property
     def may_idle(self) -> bool:

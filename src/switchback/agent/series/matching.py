@@ -22,6 +22,8 @@ from switchback.wire.series import SeriesRule
 ONLY_ON_ERRORS = "error_type"
 """By OpenTelemetry's conventions, a request that succeeds does not have this attribute."""
 _LISTED = 6
+_BITS = 52
+"""Of a number on the wire."""
 
 
 class Grade(IntEnum):
@@ -35,7 +37,7 @@ class Grade(IntEnum):
 class Finding(NamedTuple):
     kind: Literal["blind", "absent"]
     text: str
-    effect: Literal["none", "invalid", "unmatched", "uncertain"] = "none"
+    effect: Literal["none", "invalid", "unmatched"] = "none"
     """On the measurements that the source still makes of the metric."""
 
 
@@ -86,6 +88,19 @@ class Matching:
         known = ((metric, units) for metric, units in by_metric.items() if any(units) and None not in units)
         return {metric: " and ".join(sorted(filter(None, units))) for metric, units in known}
 
+    def lacks(self) -> dict[str, int]:
+        """For each sum of which the source has a term, a bit for each that none of the agent's has shown."""
+        by_metric: dict[str, list[Term]] = defaultdict(list)
+        for term in self._evidence:
+            by_metric[term.rule.metric] += [] if term.rule.per else [term]
+        return {
+            metric: sum(
+                {1 << at % _BITS for at, term in enumerate(terms) if term.selector not in self._possible}
+            )
+            for metric, terms in by_metric.items()
+            if len(terms) > 1 and any(self._evidence[term].grade >= Grade.ZERO for term in terms)
+        }
+
     def findings(self) -> dict[str, Finding]:
         by_rule: dict[SeriesRule, dict[Term, _Evidence]] = defaultdict(dict)
         for term, evidence in self._evidence.items():
@@ -110,7 +125,7 @@ class Matching:
         self._possible |= {term.selector for term, each in terms.items() if each.grade >= Grade.ZERO}
         if unseen := [each for term, each in terms.items() if term.selector not in self._possible]:
             fix = "If the name and labels are right, have the service export that series as 0"
-            return Finding("absent", f"{unseen[0].text}. {fix}", "unmatched" if rule.per else "uncertain")
+            return Finding("absent", f"{unseen[0].text}. {fix}", "unmatched")
         return None
 
 

@@ -16,7 +16,7 @@ from switchback.agent.series.intervals import Doubt, Increase, Interval
 from switchback.agent.series.levels import Level, Levels
 from switchback.agent.series.lives import Starts
 from switchback.agent.series.matching import Finding, Matching
-from switchback.agent.series.pasts import Pasts
+from switchback.agent.series.namesakes import Namesakes
 from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import Reading
 from switchback.agent.series.rows import (
@@ -76,9 +76,11 @@ class Meter:
         self.complete_us = 0
         """Nothing that is still expected can be timed before this."""
         self.units: tuple[tuple[str, str], ...] = ()
-        """As in `SourceState`."""
+        self.lacks: tuple[tuple[str, int], ...] = ()
+        """Both as in `SourceState`."""
         self._levels, self._columns, self._matching = Levels(), Columns(), Matching(peers)
-        self._starts, self._pasts = Starts(), Pasts()
+        self._starts, self._namesakes = Starts(), Namesakes()
+        self._namesake_doubts: list[Doubt] = []
         self._findings: dict[str, Finding] = {}
         self._matched: set[tuple[object, ...]] = set()
         self._causes: dict[str, tuple[str, int]] = {}
@@ -108,7 +110,7 @@ class Meter:
 
     @property
     def _held_from_us(self) -> list[int]:
-        return [each for each in (self._spikes.held_from_us, self._pasts.held_from_us) if each is not None]
+        return [] if (from_us := self._spikes.held_from_us) is None else [from_us]
 
     def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
         """An interval over `longest_us` has missed a reading, and is excluded."""
@@ -121,6 +123,8 @@ class Meter:
         if silence and reading.high_us >= silence[1]:
             self._unread.append((silence[0], reading.high_us))
         if not reading.whole:
+            reading, doubts = self._namesakes.sift(reading)
+            self._namesake_doubts += doubts
             self._writers.see(reading, rules, longest_us)
         if self._writers.several.from_us is not None:
             self.increases.note_partial()
@@ -178,7 +182,7 @@ class Meter:
         settled.unread, self._unread, self._unsettled = self._unread, [], 0
         increases, doubts = self.increases.settle()
         self.is_settled, self._findings = True, self._matching.findings()
-        units = self._matching.units().items()
+        units, self.lacks = self._matching.units().items(), tuple(sorted(self._matching.lacks().items()))
         self.units = tuple(sorted((metric, unit[:MAX_LABEL_CHARACTERS]) for metric, unit in units))
         if (from_us := self._writers.several.from_us) is not None:
             span = max(from_us, self.increases.uncounted_from_us), self._now_us
@@ -189,12 +193,12 @@ class Meter:
             settled.uncertain += self.doubt_all(span, SEVERAL, stamps)
             increases, doubts = [], [each._replace(why="", died=False) for each in doubts]
         self._writers.note_named(self._now_us)
-        invalid = self._name(doubts, increases, read_us, stamps, settled)
-        intervals, doubts = self._spikes.sift(
-            Interval(increases, invalid), stamps.rules_at(self._now_us), self._now_us, final
-        )
-        self._name(doubts, [], read_us, stamps, settled)
-        *earlier, latest = self._without_pasts(intervals, increases, stamps, settled, final)
+        doubts, self._namesake_doubts = doubts + self._namesake_doubts, []
+        new = Interval(increases, self._name(doubts, increases, read_us, stamps, settled))
+        sifted = self._spikes.sift(new, stamps.rules_at(self._now_us), self._now_us, final)
+        for (counted, invalid), doubts in sifted:
+            invalid |= self._name(doubts, counted, None if counted else read_us, stamps, settled)
+        *earlier, latest = (each.counted for each in sifted)
         for interval in *earlier, self._ready(latest, final):
             self._make_rows(interval, stamps, earliest_us, settled)
         last_us, complete_us = self._last_span[1], self.increases.complete_us
@@ -204,23 +208,9 @@ class Meter:
         self._columns.problems.clear()
         self._settle_gauges(stamps, earliest_us, read_us, settled)
         self._name_gauges_before_first_export(stamps, read_us, settled)
-        lacking = sorted(metric for metric, each in self._findings.items() if each.effect == "uncertain")
-        settled.uncertain += (self._doubt(each, (read_us, self._now_us), "") for each in lacking if read_us)
         self.complete_us = min(complete_us, self._levels.complete_us)
         settled.watermark_us = min([self.complete_us, *self._held_from_us])
         return settled
-
-    def _without_pasts(
-        self, intervals: list[Interval], latest: list[Increase], stamps: Stamps, settled: Settled, final: bool
-    ) -> list[Interval]:
-        """Those that waited for the `latest` increases, and then these, each empty if it must wait."""
-        rules = stamps.rules_at(self._now_us)
-        released = self._pasts.release(latest, rules)
-        intervals = [self._pasts.admit(each, rules) for each in intervals]
-        released += self._pasts.release(latest, rules) if final else []
-        for (kept, invalid), doubts in released:
-            invalid |= self._name(doubts, kept, None, stamps, settled)
-        return [*(interval for interval, _ in released), *intervals]
 
     def _ready(self, interval: Interval, final: bool) -> Interval:
         """A request waits one reading for its error, if that is in a series whose samples come later."""

@@ -175,7 +175,10 @@ def _export(resource: proto.ResourceMetrics, rules: Rules, wall_us: int) -> Expo
             series = Series(own, _labels(points[0].attributes), of_resource | _scope_labels(scope))
             times = Point(start_us=points[0].start_time_unix_nano // 1000, end_us=at_us, delta=is_delta)
             page.unwanted.append((series, times))
-        for name, _ in spellings(metric.name, metric.unit).items() & nearest.items():
+        distances = spellings(metric.name, metric.unit)
+        for name in rules.counters.intersection(distances) if is_delta else ():
+            page.distances.setdefault(name, set()).add(distances[name])
+        for name, _ in distances.items() & nearest.items():
             family = Series(name, frozenset(), of_resource | _scope_labels(scope), unit=word_of(metric.unit))
             page.kinds |= {(name, kind, family.unit)}
             _add(page, family, metric, rules, wall_us)

@@ -25,8 +25,6 @@ CLOCK_SLACK_US = 2 * SECOND_US
 """How far a scraped account of when something began may be off, by rounding or by the clock."""
 MEMORY = 64
 """For this many readings, a series that has vanished or fallen is remembered."""
-_FEW = 10
-"""A sum and its buckets are not read at one instant, so below this count they may be of other values."""
 
 Bucket = tuple[float, float]
 """Its lower and its upper edge."""
@@ -88,15 +86,13 @@ class Point(msgspec.Struct, gc=False):
         return self.total if self.buckets is None else sum(self.buckets.values())
 
     @property
-    def sum_error(self) -> float:
-        """The least by which its buckets show its sum to be wrong. A sum of 0 is of no values that cancel."""
-        if self.total and self.count < _FEW:
-            return 0.0
+    def sum_bounds(self) -> tuple[float, float]:
+        """The least and the most that its buckets allow. A sum of 0 is of no values that cancel."""
         least = most = 0.0
         for (low, high), count in (self.buckets or {NO_BUCKETS: 1}).items():
             least += count * (low if self.total or low > -math.inf else min(high, 0.0))
             most += count * high
-        return max(0.0, least - self.total, self.total - most)
+        return least, most
 
     def plus(self, other: "Point") -> "Point":
         buckets = None if self.buckets is None else dict(Counter(self.buckets) + Counter(other.buckets))
@@ -142,6 +138,8 @@ class Page:
     """For the names whose type it declares."""
     kinds: frozenset[tuple[str, str, str]] = frozenset()
     """The name, type and unit of each wanted metric in an export."""
+    distances: dict[str, set[int]] = field(default_factory=dict)
+    """By wanted name, how far off the spelling is of each metric of deltas that answers to it."""
     started_us: int = 0
     """When the process began, by its own clock, if it says."""
     server: str = ""

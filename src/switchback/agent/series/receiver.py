@@ -42,8 +42,6 @@ SECOND_AGENT = (
     "Another agent owns this exporter, so what it sends here is named missing. Give each process its own "
     "service.instance.id, and send it to one agent."
 )
-_EXIT_WITHIN_US = 2 * SECOND_US
-"""A process that is connected for longer after its last export may have gone on serving."""
 _GRANT_WITHIN_S, _VOUCHED_EVERY_S = 5.0, 0.25
 _PROTOBUF, _JSON = "application/x-protobuf", "application/json"
 _SAMPLED = 8
@@ -73,6 +71,8 @@ class _Line:
     transport: asyncio.Transport
     sources: set[str] = field(default_factory=set)
     """The first two that it has carried. With two, it is a proxy's, and says nothing of who wrote what."""
+    is_kept: bool = True
+    """Or else it is closed after each request, which says nothing of its process."""
 
     def note(self, names: Iterable[str]) -> None:
         if len(self.sources) < 2:
@@ -198,8 +198,9 @@ class Receiver:
                 if len(kept) > MAX_SOURCES:
                     del kept[next(iter(kept))]
             goes_on = self._stopping.is_set() and not cadence.said_goodbye()
-            outlived = exporter.connected_us - exporter.arrived_us > _EXIT_WITHIN_US
-            source.end("handed_over" if goes_on else cadence.ending(outlived))
+            is_kept = exporter.line and exporter.line.is_kept
+            connected_us = exporter.connected_us - exporter.arrived_us if is_kept else None
+            source.end("handed_over" if goes_on else cadence.ending(connected_us))
 
     async def _export(self, request: web.Request) -> web.Response:
         if (kind := request.content_type) not in (_PROTOBUF, _JSON):
@@ -331,6 +332,8 @@ class Receiver:
             span = (at_us + least_us, at_us + most_us) if at_us else arrived
             reading = Reading(export.page, *span, (least_us, most_us), False, line)
             await source.see(reading, source.rules, cadence.patience_us)
+            if broke_off and cadence.has_restarted(export):
+                source.doubt((cadence.end_us + least_us, at_us + most_us), "", died=True)
             if export.end_us and (lost := cadence.take(export, line)):
                 source.doubt((lost[0] + least_us, lost[1] + most_us), LOST, died=broke_off)
         was_news, exporter.arrived_us = exporter.heard_us == exporter.arrived_us, self._clock.monotonic_us()
@@ -365,7 +368,8 @@ def _line_of(request: web.Request) -> _Line | None:
     headers = request.headers
     is_sdk = headers.get("User-Agent", "").startswith(("OTel-OTLP-Exporter", "OTel Go OTLP"))
     is_relayed = any(name in headers for name in ("Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Proto"))
-    return _Line(request.transport) if is_sdk and not is_relayed and request.transport else None
+    transport = request.transport if is_sdk and not is_relayed else None
+    return _Line(transport, is_kept=request.keep_alive) if transport else None
 
 
 def _has_deltas(exports: list[Export]) -> bool:

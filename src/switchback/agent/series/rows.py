@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from switchback.agent.series.counters import counting
 from switchback.agent.series.points import NO_BUCKETS, Bucket, Labels, Point, Series
 from switchback.agent.series.rules import OVERFLOWED, Rules
+from switchback.agent.series.sums import IMPOSSIBLE_SUM, Sums
 from switchback.wire.batch import Rows
 from switchback.wire.labels import column_name, with_labels
 from switchback.wire.series import SeriesRule
@@ -20,12 +21,6 @@ from switchback.wire.stamp import Stamp
 
 MAX_ROWS = 8_000_000
 """From one reading."""
-_SUM_SLACK = 0.1
-"""The share of a source's sum by which its series may contradict their buckets."""
-_IMPOSSIBLE_SUM = (
-    "has a sum that its own buckets rule out, so its values are invalid. Its exporter may have no sum, or "
-    "one huge value may have frozen it until the process restarts"
-)
 
 Runs = list[tuple[float, int]]
 """Values, and how many times each stands in a row."""
@@ -59,6 +54,7 @@ class Columns:
         self.invalid: dict[str, str] = {}
         """The metrics whose values in the latest table cannot be known, each with the cause."""
         self._sums: dict[SeriesRule, dict[Labels, Sum]] = {}
+        self._checked = Sums()
         self._shared_labels: dict[SeriesRule, set[str]] = {}
         """Those that both sides of a ratio have. Any other would part a total from its count."""
 
@@ -80,7 +76,7 @@ class Columns:
                 if point and not is_sure:
                     self.invalid[rule.metric] = f"{series.name} {OVERFLOWED}"
                 elif point.buckets and not counts and math.isfinite(point.total):
-                    errors[rule.metric, series.name] += point.sum_error - _SUM_SLACK * abs(point.total)
+                    errors[rule.metric, series.name] += self._checked.error(rule.metric, series.name, point)
                 each = sums[rule][labels]
                 if rule.per:
                     value = point.count if counts else point.total
@@ -94,7 +90,7 @@ class Columns:
                     each.totals.append(point.total * factor)
                     each.buckets.update(point.buckets if factor == 1 else _scaled(point.buckets, factor))
         self.invalid |= {
-            metric: f"{name} {_IMPOSSIBLE_SUM}" for (metric, name), error in errors.items() if error > 0
+            metric: f"{name} {IMPOSSIBLE_SUM}" for (metric, name), error in errors.items() if error > 0
         }
         table: Table = defaultdict(dict)
         for rule, by_labels in sums.items():

@@ -422,6 +422,7 @@ class Source(AgentStream):
                 self.started_us,
                 takes_deltas_for=self._sources.agent if self._takes_deltas else "",
                 units=self.meter.units[:MAX_METRICS] if self.meter else (),
+                lacks=self.meter.lacks[:MAX_METRICS] if self.meter else (),
             ),
         )
         for each in set(self._told.problems) - set(told.problems):

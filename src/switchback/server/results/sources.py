@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 import msgspec
 
 from switchback.api.status import Concern
-from switchback.ledger.sources import reads_another_process, unit_clashes
+from switchback.ledger.sources import lacking_terms, reads_another_process, unit_clashes
 from switchback.ledger.state import State
 from switchback.schedule.experiment import Experiment
 from switchback.wire.series import MAX_PROBLEM_CHARACTERS, SourceProblem
@@ -63,12 +63,13 @@ def troubles_of(state: State) -> list[SourceTrouble]:
     for metric, streams in unit_clashes(dict(live), metrics).items():
         names = [state.roster.streams[key].node for key in streams]
         by_problem[SourceProblem("blind", _UNITS_DIFFER, metric)] += names
+    whole = {metric for metric, streams in lacking_terms(dict(live), metrics).items() if not streams}
     found = []
     for problem, names in by_problem.items():
         everywhere = (
             problem.kind != "uncertain" and bool(sources) and sources <= blind[problem.metric] | blind[""]
         )
-        if everywhere or problem.kind != "absent":
+        if problem.kind != "absent" or (everywhere and problem.metric not in whole):
             found.append(
                 SourceTrouble(state.cluster, problem, without_secrets(min(names)), len(names), everywhere)
             )

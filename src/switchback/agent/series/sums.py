@@ -1,0 +1,42 @@
+"""Whether a histogram's buckets rule out its sum. No I/O.
+
+The two are not read at one instant, so the sum of a few values may be of others than the buckets have. The
+next reading makes up for that. So a few are judged only if all that the source has of that name is off.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+from switchback.agent.series.points import Point
+
+IMPOSSIBLE_SUM = (
+    "has a sum that its own buckets rule out, so its values are invalid. Its exporter may have no sum, or "
+    "one huge value may have frozen it until the process restarts"
+)
+_FEW = 10
+_SLACK = 0.1
+"""The share of a source's sum by which its series may contradict their buckets."""
+
+
+@dataclass
+class _Counted:
+    count: float = 0.0
+    """Of the values that came a few at a time."""
+    size: float = 0.0
+    excess: float = 0.0
+    """Of the sums over their buckets, less what others fell short."""
+
+
+class Sums:
+    def __init__(self) -> None:
+        self._counted: dict[tuple[str, str], _Counted] = defaultdict(_Counted)
+
+    def error(self, metric: str, name: str, increase: Point) -> float:
+        """Beyond its slack, so that it is negative for one that can make up for another series'."""
+        (least, most), total, count = increase.sum_bounds, increase.total, increase.count
+        excess, counted = total - min(max(total, least), most), self._counted[metric, name]
+        counted.count += count * (count < _FEW)
+        counted.size += abs(total)
+        counted.excess += excess
+        is_off = counted.count >= _FEW and abs(counted.excess) > _SLACK * counted.size
+        return abs(excess) * (is_off or count >= _FEW or not total) - _SLACK * abs(total)
