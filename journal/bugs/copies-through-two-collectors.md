@@ -28,11 +28,15 @@ equal gauges that one Collector had made two resources of. So that was undone.
 A wholly identical request still joins two names. If their times are rounded, they are parted once their timers are seen to be a moment apart.
 The agent keeps the last 200,000 points, and a copy that lags by more is not recognised.
 
-## What is still open
+## What no reader can tell
 
-A gauge still counts twice if no count shows the copy, and it has no instance id or is cut differently.
-Two providers with one id that count alike in the same milliseconds have the bytes of copies, and count once. Exports that a load balancer spreads over
-Collectors with different attributes have no point in common, so a cumulative series counts once for each Collector.
+| The bytes | The fault | The healthy fleet |
+|---|---|---|
+| Two resources with no id differ in one attribute, and share a start or a gauge's time, in whole milliseconds. | One process behind two Collectors | Two Node.js workers that began together, and differ in `process.pid`. Among 40 that start within a second, some two do so more often than not. |
+| One resource sends the same points twice. | Two providers | A retry, which the protocol requires |
+| One resource gives a gauge, or a counter that never falls, three times within 20 ms. | Three workers | One process that flushes after each job |
+
+To name the one is to name the other, so `create --check` warns of every source that has no id.
 
 ## Test
 

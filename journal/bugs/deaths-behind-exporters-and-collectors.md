@@ -14,7 +14,15 @@ if its own connection broke too.
 
 A model tester of the fix found that a bare `up` on Prometheus's `/federate` was still ignored. It is heeded if it has an `instance` label, which an app's own has not.
 
-**Still open,** each with an expected failure: a quick restart of a process that exports only gauges, or only deltas through a Collector. Its timer is then out of step,
-but so is that of a process that flushes. And a job that shuts down within its first interval is named dead, which can only withhold a verdict.
+A process with only gauges has died if a connection that it had kept breaks, and its next export is late. A job that is too short to show its timer has shut down if its connection closes within 2 s of its export,
+unless its service exports so often that any crash would do that. Its blocks still wait for three intervals.
+
+**Behind a Collector no fix is possible,** since only times are left. Each case has an expected failure.
+
+| The bytes | The fault | The healthy fleet |
+|---|---|---|
+| Gauges at 30, 47 and 57 s | A restart at 37 s | An export that took 7 s. Python's SDK begins its wait after each. |
+| Deltas until 30 s, and again from 32 s | A restart | A `force_flush` at 32 s that had nothing to send. The gap is named `uncertain`. |
+| One export, and no more | A crash before the second | A job that shut down. It is named dead, which can only withhold. |
 
 **Test.** `tests/agent/series/test_source_deaths.py`.

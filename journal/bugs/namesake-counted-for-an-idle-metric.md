@@ -11,6 +11,11 @@ leaves out a counter that did not move.
 to its end, as Prometheus does, so `total_errors` answers to `errors_total` and not to `errors`.
 
 **What failed.** Two tries remembered each source's nearest spelling. Model testers showed that a counter then read 0 after a rename in one deploy, and then in two.
-That hides errors, so it was undone. A source with deltas of both `errors` and `errors_total` still has one counted for the other, which is an expected failure.
+That hides errors, so it was undone.
+
+**`errors` beside `errors_total`.** No deploy keeps a connection, so on the connection that had the nearer spelling, the other is left out. Anywhere else the other counts, so that no rename hides errors, and
+it is named once the source has shown both: in one export, on one connection, or by turns. Until then its bytes are those of a source that has only the one, or of a plain rename.
+
+**Cost.** A rename in two deploys, of deltas and under a lasting id, is named until the agent starts again.
 
 **Test.** `test_a_namesake_is_not_counted_in_an_export_that_lacks_the_metric`.

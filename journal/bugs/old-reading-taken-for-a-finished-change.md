@@ -17,4 +17,7 @@ after one that failed or timed out, and after one that returned just as the halt
 after an `--apply` that did not finish. A target that prints no such word pays `--converges-within` for control after each of those, and also after its agent crashes in mid-change, which the first fix had spared it. Retries of a failed treatment do not wait for that.
 `test_control_is_pending_while_work_that_an_interrupted_apply_handed_on_may_be_spreading` has the three cases.
 
+A model tester of clients then showed that one failed `--read` between the two writes hid the lag again. A write that is unsettled when a reading fails now counts too
+(`test_control_is_pending_as_long_though_the_one_reading_before_it_failed`).
+
 Nothing can stop the work that was handed on, since only the user's command knows where it went. Control is applied after it, and is not called serving until it has had its time.

@@ -2,11 +2,14 @@
 
 import asyncio
 import json
+import subprocess
+import sys
 import threading
 import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -32,6 +35,7 @@ from switchback.wire.vouch import CacheState
 from tests.agent.rig import LFU, LRU
 from tests.agent.test_rules import CONTROL, TREATMENT, Rollout, S, World, want
 from tests.schedule.world import T0, experiment
+from tests.waiting import alive, until
 
 ON_TREATMENT = PendingRestore(instance="first", saves=0).adding({"pool": CONTROL}, [{"pool": TREATMENT}])
 PLAN = BlockPlan("e", 0, 1, Arm.TREATMENT, 100 * S, 200 * S, 0, 0, 100 * S, ("ms",))
@@ -159,6 +163,36 @@ def test_control_is_pending_while_work_that_an_interrupted_apply_handed_on_may_b
     assert world.state.pending
     world.run(1)
     assert not world.state.pending
+
+
+def test_control_is_pending_as_long_though_the_one_reading_before_it_failed():
+    (world := Rollout(takes_s=30)).run(2, CONTROL)
+    world.choose(world.read(), want(TREATMENT))
+    world.choose(Returned("interrupted", True))
+    assert world.choose(TargetError()) is Action.APPLY
+    world.choose(Returned())
+    world.run(60)
+    assert world.state.pending
+    world.run(1)
+    assert not world.state.pending
+
+
+async def test_the_watchdog_hears_from_an_agent_that_waits_for_a_slow_reading():
+    heard = threading.Event()
+    driver = successor(Mock(read=lambda _: heard.wait(30)))
+    driver._watch.beat = lambda _: heard.set()
+    driver._clock = Mock(monotonic_us=lambda: 0)
+    assert await driver._read(0)
+
+
+def test_a_hung_read_ends_with_its_agent(tmp_path):
+    script = "from switchback.agent.targets.command import *; Command([], sys.argv[1:], [], 900).read()"
+    read = ["sh", "-c", "echo $$ > new && mv new pid && exec sleep 200"]
+    with subprocess.Popen([sys.executable, "-c", script, *read], cwd=tmp_path) as agent:
+        until((tmp_path / "pid").exists)
+        hung = psutil.Process(int((tmp_path / "pid").read_text()))
+        agent.kill()
+    until(lambda: not alive(hung))
 
 
 def test_a_target_that_says_that_no_change_is_under_way_is_back_at_once():

@@ -2,9 +2,11 @@
 
 import asyncio
 import math
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from switchback.agent.series.levels import process_of
 from switchback.agent.series.matching import Matching
 from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import Page
@@ -124,12 +126,14 @@ def _totals(sample: Sample) -> dict[str, _Totals]:
         for by_metric in columns.take(page.points, rules).values():
             for metric, runs in by_metric.items():
                 own.setdefault(metric, []).extend(runs)
+        levels: dict[tuple[str, str], float] = defaultdict(float)
         for series, point in page.levels:
             for rule, *_, factor, is_sure in rules.gauge_uses(series):
                 if not is_sure:
                     columns.invalid[rule.metric] = f"{series.name} {OVERFLOWED}"
-                value = point.total * factor * rule.scale
-                own[rule.metric] = [(own.get(rule.metric, [(0, 1)])[0][0] + value, 1)]
+                levels[rule.metric, process_of(series, point)] += point.total * factor * rule.scale
+        for (metric, _), level in levels.items():
+            own.setdefault(metric, []).append((level, 1))
         for metric, runs in own.items():
             valid, old = [run for run in runs if math.isfinite(run[0])], totals.get(metric, _Totals())
             count, total = sum(count for _, count in valid), sum(value * count for value, count in valid)

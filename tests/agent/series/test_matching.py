@@ -227,3 +227,23 @@ def test_a_ratio_s_numerator_is_converted_to_its_unit(series, per, scale, total)
     text = "took_seconds_sum N\ntook_seconds_count N\ncpu_seconds_total N\nasked_total N"
     bench = twice(Bench(SeriesRule("m", series, per, scale * 1.0, None, unit="ms")), text)
     assert bench.included("m") == (10, total)
+
+
+@pytest.mark.parametrize("keeps_its_address", [False, True])
+def test_a_numerator_that_a_deploy_has_renamed_is_no_zero(keeps_its_address):
+    bench = Bench(rule := ratio("m", "errors", "asked"), peers=(peers := Peers()))
+    bench.scrape(0, "asked 5\nerrors 1", -50.5)
+    if not keeps_its_address:
+        bench.meter.forget_process()
+        bench = Bench(rule, peers=peers)
+    for at_s in range(10, 100):
+        bench.scrape(at_s, f"asked {at_s}\nfailures {at_s}", 5.5)
+    assert bench.included("m.unmatched")[0] == bench.included("m")[0] > 0
+
+
+def test_an_attribute_that_a_deploy_under_one_id_has_renamed_is_no_zero():
+    bench = Bench(ratio("m", 'asked{code="500"}', "asked"))
+    bench.export(counter("asked", (-900, 0, 5, {"code": "500"})))
+    for at_s in 10, 20:
+        bench.export(counter("asked", (5, at_s, at_s, {"status": "500"})))
+    assert bench.settle().included("m") == (0, 0) and "has the label code" in bench.said("m")

@@ -179,3 +179,22 @@ def test_an_app_s_own_bare_up_does_not_make_its_page_an_exporter_s():
     for at_s, text in (10, "up 1"), (20, "up 1\nasked 7"):
         bench.scrape(at_s, text, -50.5)
     assert bench.included("m") == (7, 7) and not bench.named("m")
+
+
+def test_a_restart_between_two_scrapes_of_a_federating_prometheus_is_a_death():
+    bench = Bench(ratio("m", "asked", "asked"))
+    for at_s in range(0, 90, 2):
+        sampled_s = at_s - at_s % 15
+        started_s = 31.5 if sampled_s > 30 else -50.5
+        bench.scrape(
+            at_s, f'asked{{instance="a"}} {sampled_s - started_s} {us(sampled_s) // 1000}', started_s
+        )
+    assert unread(bench.unread) == [(30, 46)]
+
+
+def test_each_process_on_a_federated_page_has_its_own_value_of_a_gauge():
+    bench = Bench(MEMORY, uncounted_from_s=0)
+    for at_s in 0, 10:
+        series = (f'memory{{instance="{each}",kind="{kind}"}}' for each in "abc" for kind in "xy")
+        bench.scrape(at_s, "".join(f"{each} 25 {us(at_s) // 1000}\n" for each in series))
+    assert bench.values["memory"][0] == [50] * 30

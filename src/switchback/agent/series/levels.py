@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from switchback.agent.series.intervals import DOWN, Doubt
-from switchback.agent.series.points import MAX_SERIES, Page, Reading, Series, identity_of
+from switchback.agent.series.points import MAX_SERIES, Page, Point, Reading, Series, identity_of
 from switchback.agent.series.rules import OVERFLOWED, Rules
 from switchback.agent.series.servers import Down
 from switchback.clock import SECOND_US
@@ -49,10 +49,16 @@ class Level(NamedTuple):
     """None of them was taken further from it than this."""
 
 
+def process_of(series: Series, point: Point) -> str:
+    """A page that passes on others' samples, as `/federate` does, gives each a time and `instance`."""
+    return dict(series.labels).get("instance", "") if point.end_us and not series.shared else ""
+
+
 @dataclass
 class _Samples:
     series: Series
     """As last seen. Its resource may have had other attributes before."""
+    process: str
     instruments: set[int] = field(default_factory=set)
     """Those whose values its last sample adds up."""
     times_us: list[int] = field(default_factory=list)
@@ -123,7 +129,8 @@ class Levels:
                 )
                 if self._cut_from_us and point.total and key not in self._samples:
                     self._unsaid.setdefault(key, (series, self._cut_from_us, MAY_BE_CUT))
-                samples = self._samples.get(key) or self._samples.setdefault(key, _Samples(series))
+                if (samples := self._samples.get(key)) is None:
+                    samples = self._samples[key] = _Samples(series, process_of(series, point))
                 time_us, high_us = reading.span_of(point)
                 later_us = time_us - samples.times_us[-1] if samples.times_us else math.inf
                 if series.instrument not in samples.instruments and abs(later_us) <= _COLLECTION_US:
@@ -211,7 +218,7 @@ class Levels:
 
     def _at(self, time_us: int, rules: Rules, period_at: Callable[[int], Period]) -> Iterator[Level]:
         values, unsound, period = (
-            defaultdict[SeriesRule, list[float]](list),
+            defaultdict[tuple[SeriesRule, str], list[float]](list),
             set[SeriesRule](),
             period_at(time_us),
         )
@@ -239,10 +246,10 @@ class Levels:
             taken_us = before_us if times_us[index] in samples.ends_us else times_us[index]
             for use in rules.gauge_uses(samples.series):
                 if time_us % use.rule.tick_us == 0:
-                    values[use.rule].append(value * use.factor if use.is_sure else math.nan)
+                    values[use.rule, samples.process].append(value * use.factor if use.is_sure else math.nan)
                     reaches_us[use.rule] = max(reaches_us[use.rule], time_us - taken_us, latest_us - time_us)
                     unsound |= {use.rule} if other_block else set()
-        for rule, each in values.items():
+        for (rule, _), each in values.items():
             total = sum(each) * rule.scale
             total = total if math.isfinite(total) else math.nan
             yield Level(rule, time_us, total, rule not in unsound, reaches_us[rule])

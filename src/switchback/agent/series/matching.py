@@ -52,9 +52,22 @@ class Matching:
     def __init__(self, peers: Peers) -> None:
         self._possible, self._meanings = peers.possible, peers.meanings
         self._evidence: dict[Term, _Evidence] = {}
+        self._source = object()
+        self._matched_us: dict[Term, int] = {}
+        """When an export last matched, by the source's clock."""
         self._shapes: dict[Term, str] = {}
         self._units: dict[Term, str] = {}
         """Of the terms that have matched."""
+
+    def forget(self) -> None:
+        """Its process has gone, and the next may spell a series otherwise.
+
+        A sum's term stays possible, or every block between two runs of a job would be named.
+        """
+        known = dict(self._evidence)  # A thread may still be at work on a meter that has been given up.
+        self._evidence = {term: each for term, each in known.items() if not term.rule.per}
+        for term in known:
+            self._possible.get(term, set()).discard(self._source)
 
     def see(self, page: Page, rules: Rules, whole: bool = True) -> None:
         by_name: dict[tuple[str, bool], list[tuple[Series, Point]]] = defaultdict(list)
@@ -74,7 +87,11 @@ class Matching:
                 self._meanings[term.rule, term.selector.name].add(f"{kind} in {unit}" if unit else kind)
                 self._units[term] = unit
             new, old = _evidence(term, family, page, rules), before.get(term)
-            replaces = old is None or new.grade >= old.grade or (whole and new.grade is Grade.WRONG)
+            if new.grade >= Grade.ZERO and family:
+                self._matched_us[term] = family[0][1].end_us
+            since_us = self._matched_us.get(term, 0)
+            is_all = whole or all(not point.delta and point.start_us > since_us for _, point in family)
+            replaces = old is None or new.grade >= old.grade or (is_all and new.grade is Grade.WRONG)
             self._evidence[term] = new if replaces or old is None else old
             if new.grade is Grade.MATCHED and not (term.rule.per or term.rule.tick_us):
                 used = (point for series, point in family if _is_used(term, series, rules))
@@ -94,9 +111,7 @@ class Matching:
         for term in self._evidence:
             by_metric[term.rule.metric] += [] if term.rule.per else [term]
         return {
-            metric: sum(
-                {1 << at % _BITS for at, term in enumerate(terms) if term.selector not in self._possible}
-            )
+            metric: sum({1 << at % _BITS for at, term in enumerate(terms) if not self._possible.get(term)})
             for metric, terms in by_metric.items()
             if len(terms) > 1 and any(self._evidence[term].grade >= Grade.ZERO for term in terms)
         }
@@ -122,8 +137,9 @@ class Matching:
             return Finding("blind", shape)
         if (best := max(tops or counts)).grade is Grade.WRONG:
             return Finding("blind", best.text, "invalid")
-        self._possible |= {term.selector for term, each in terms.items() if each.grade >= Grade.ZERO}
-        if unseen := [each for term, each in terms.items() if term.selector not in self._possible]:
+        for term in (term for term, each in terms.items() if each.grade >= Grade.ZERO):
+            self._possible[term].add(self._source if rule.per else None)
+        if unseen := [each for term, each in terms.items() if not self._possible.get(term)]:
             fix = "If the name and labels are right, have the service export that series as 0"
             return Finding("absent", f"{unseen[0].text}. {fix}", "unmatched")
         return None

@@ -129,6 +129,8 @@ class Meter:
         if self._writers.several.from_us is not None:
             self.increases.note_partial()
         restarted = self.increases.see(reading, rules, longest_us) | self._starts.have_moved(reading.page)
+        if restarted:
+            self.forget_process()
         if restarted and self._levels.has_shown_any:
             self._levels.interrupt()
             self._unread = [*union(self._unread, [(read_us or reading.low_us, reading.high_us)])]
@@ -141,11 +143,15 @@ class Meter:
         if self._readings % _MATCHED_EVERY == 0 or self._readings.bit_count() == 1:
             self._matched.clear()
         # A page of the same size nearly always has the same series.
-        if (
-            size := (rules, len(page.points), len(page.levels), page.started_us, page.kinds)
-        ) not in self._matched:
+        start_us = next((point.start_us for _, point in page.points[:1] if not point.delta), 0)
+        size = rules, len(page.points), len(page.levels), page.started_us or start_us, page.kinds
+        if size not in self._matched:
             self._matched.add(size)
             self._matching.see(page, rules, reading.whole)
+
+    def forget_process(self) -> None:
+        self._matching.forget()
+        self._matched.clear()
 
     def note_refusal(self, at_us: int) -> None:
         """Nothing listens at its address. One that has never answered may only be starting."""

@@ -4,7 +4,7 @@ from collections import OrderedDict, defaultdict
 from functools import lru_cache
 
 from switchback.agent.series.points import MAX_SERIES, Labels, Point, Reading, Series, identity_of
-from switchback.schedule.selectors import Selector
+from switchback.agent.series.rules import Term
 from switchback.wire.series import SeriesRule
 
 INHERITED = (
@@ -15,8 +15,8 @@ INHERITED = (
 
 class Peers:
     def __init__(self) -> None:
-        self.possible: set[Selector] = set()
-        """Those that some source has shown it could match."""
+        self.possible: dict[Term, set[object]] = defaultdict(set)
+        """The sources that have shown that each could match. See `Matching.forget`."""
         self.meanings: dict[tuple[SeriesRule, str], set[str]] = defaultdict(set)
         """The kinds and units that each of a rule's names has stood for."""
         self._starts: OrderedDict[int, object] = OrderedDict()
@@ -26,7 +26,10 @@ class Peers:
         """The last source to have had each series with its start."""
 
     def keep_only(self, rules: frozenset[SeriesRule]) -> None:
-        """A later experiment with the same rule must not be refused for what an earlier one met."""
+        """A later experiment with the same rule must not go by what an earlier one met."""
+        for term in list(self.possible):
+            if term.rule not in rules:
+                del self.possible[term]
         for key in list(self.meanings):
             if key[0] not in rules:
                 del self.meanings[key]

@@ -207,6 +207,7 @@ class Source(AgentStream):
     def _begin(self, uncounted_from_us: int) -> None:
         if self.meter:  # A series may have been counted past the watermark, which waits for the slowest.
             uncounted_from_us = max(uncounted_from_us, self.meter.increases.read_us or 0)
+            self.meter.forget_process()
             if span := self.meter.withheld:
                 self.doubt(span, "")
         self.meter = Meter(uncounted_from_us, self.listed_us, self._born_us, self._sources.peers)
@@ -340,6 +341,7 @@ class Source(AgentStream):
             self._give_up_claim()
         if not (self.meter and (now := self.now())):
             return
+        self.meter.forget_process()
         if missed := self._missed(()):
             self._report(self._watermark_us, uncertain=missed)
         from_us, unread, uncertain, self.needs_schedule = self._unread_from_us, [], [], False

@@ -34,7 +34,7 @@ class Command:
         self._timeout_s = timeout_s
 
     def read(self, interrupted: threading.Event | None = None) -> Reading:
-        output = self._run(self._read, b"", 0, interrupted or threading.Event())
+        output = self._run(self._read, b"", interrupted or threading.Event())
         try:
             printed = msgspec.json.decode(output, type=Settings)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -51,16 +51,16 @@ class Command:
         return Reading(among(self.settings, printed), converging, printed.get("instance"), tells=tells)
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
-        with _running(self._apply), _guarded_group() as group:
-            self._run(self._apply, msgspec.json.encode(change.values) + b"\n", group, interrupted)
+        self._run(self._apply, msgspec.json.encode(change.values) + b"\n", interrupted)
 
     def refusal(self, values: Settings) -> str | None:
         return None
 
-    def _run(self, command: Sequence[str], given: bytes, group: int, interrupted: threading.Event) -> bytes:
+    def _run(self, command: Sequence[str], given: bytes, interrupted: threading.Event) -> bytes:
         """Output goes to files: a daemon that the command starts would hold a pipe open for ever."""
         with (
             _running(command),
+            _guarded_group() as group,
             tempfile.TemporaryFile() as output,
             tempfile.TemporaryFile() as errors,
             subprocess.Popen(
@@ -73,10 +73,10 @@ class Command:
             deadline_s = time.monotonic() + self._timeout_s
             while not _ends_within(process, _LOOK_S):
                 if interrupted.is_set():
-                    _end(process, group or process.pid)
+                    _end(process, group)
                     raise TargetError(f"{command[0]} was interrupted")
                 if time.monotonic() > deadline_s:
-                    _end(process, group or process.pid)
+                    _end(process, group)
                     raise TargetError(f"{command[0]} took longer than {self._timeout_s:g} s")
             if process.returncode:
                 said = os.pread(errors.fileno(), _SHOWN_BYTES, 0).decode(errors="replace").strip()
@@ -96,7 +96,7 @@ def _running(command: Sequence[str]) -> Iterator[None]:
 
 @contextlib.contextmanager
 def _guarded_group() -> Iterator[int]:
-    """A process group that is killed if this process dies, so that no `--apply` goes on behind a restore."""
+    """A process group that is killed if this process dies, so that no command goes on behind a restore."""
     command = [sys.executable, "-I", "-S", "-c", _GUARD]
     with subprocess.Popen(command, stdin=subprocess.PIPE, process_group=0) as guard:
         try:

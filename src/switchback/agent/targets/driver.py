@@ -45,6 +45,8 @@ from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheAnswer, CacheState
 _LEDGER_WAIT_US = 5 * SECOND_US
 """What its folder has may be long out of date, so it acts on that alone only after this."""
 _LOOK_S = 0.1
+_CALLS_IN_A_READING = 8
+"""At most, with those that connect. A slow target may take nearly `--timeout` for each."""
 _LAST_STEPS = 4
 """To restore control, to save it and to read that back, with one to spare."""
 _LEFT_PENDING = "It left its deployment before control was restored, and may come back on treatment."
@@ -85,6 +87,7 @@ class Driver:
         self._watch = watch
         self._membership = membership
         self._poll_us = poll_us
+        self._timeout_us = int(watch.orders.spec.timeout_s * SECOND_US)
         self._clock = clock
         found = watch.duty.pending
         self._state = State().inheriting(found, found.movable)
@@ -201,13 +204,14 @@ class Driver:
         interrupted, converges_us = threading.Event(), self._watch.orders.spec.converges_us
         call = asyncio.create_task(asyncio.to_thread(self._target.read, interrupted))
         try:
-            await asyncio.wait([call], timeout=(self._read_took_us + READ_PATIENCE_US) / SECOND_US)
-            while not call.done():
+            while not (await asyncio.wait([call], timeout=_LOOK_S))[0]:
                 now_us = self._clock.monotonic_us()
-                wanted = self._wanted(due(self._stream.grant_state, now_us)[0])
-                if self._may_act(now_us) and needs_no_reading(self._state, wanted, now_us, converges_us):
-                    interrupted.set()
-                await asyncio.wait([call], timeout=_LOOK_S)
+                if now_us - began_us < _CALLS_IN_A_READING * self._timeout_us:
+                    self._beat()
+                if now_us - began_us >= self._read_took_us + READ_PATIENCE_US and self._may_act(now_us):
+                    wanted = self._wanted(due(self._stream.grant_state, now_us)[0])
+                    if needs_no_reading(self._state, wanted, now_us, converges_us):
+                        interrupted.set()
             reading = call.result()
         except TargetError as error:
             return error
@@ -282,16 +286,14 @@ class Driver:
             self._membership.observer = self._observer
             self._handovers, grant = Handovers(self._stream.first_state), self._stream.link.grant
             if self._keeper.is_from_elsewhere and not (grant and grant.name_is_shared):
-                timeout_us = int(self._watch.orders.spec.timeout_s * SECOND_US)
-                self._last_watchdog = LastWatchdog(self._began_us + timeout_us)
+                self._last_watchdog = LastWatchdog(self._began_us + self._timeout_us)
 
     def _follow_others(self, grant: Grant, now_us: int) -> None:
         """The control that another has set may still be spreading, so it is seen through before treatment."""
         monotonic_us = self._clock.monotonic_us()
         if (explained := self._handovers.hear(grant.cache, grant.name_is_shared, now_us)) is not None:
             self._state = self._state.undone_by_another(explained)
-            timeout_us = int(self._watch.orders.spec.timeout_s * SECOND_US)
-            self._last_watchdog = LastWatchdog(monotonic_us + timeout_us)
+            self._last_watchdog = LastWatchdog(monotonic_us + self._timeout_us)
         if (
             self._handovers.may_explain(self._state.rolled_back)
             and monotonic_us - self._asked_us >= SECOND_US

@@ -150,7 +150,7 @@ def _before_apply(state: State, change: Change) -> State:
             change.values,
             overtook_control=overtakes and value != control,
             reads_as_before=name in state.pending.lagging
-            and bool(state.last and state.last.holds({name: value})),
+            and (not state.last or state.last.holds({name: value})),
         )
     return state._replace(writes=writes, applying=change)
 
@@ -224,6 +224,8 @@ def _after_no_reading(state: State, now_us: int) -> State:
     """With no `instance`, nothing would show that it had restarted meanwhile."""
     if state.unreadable_from_us is None:
         state = state._replace(unreadable_from_us=now_us)
+    if not (state.last and state.last.tells):  # Any write may be spreading behind the old value.
+        state = state._replace(pending=state.pending.with_lagging(state.settings_in(*UNSETTLED)))
     if state.last is None or state.last.instance is not None:
         return state
     serving = state.settings_in(Phase.SERVING)
