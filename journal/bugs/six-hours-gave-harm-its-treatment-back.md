@@ -14,4 +14,4 @@ A watch gives up on no suspension in its first ten minutes, and uses stored leve
 **An older test.** It asked that a lasting threefold change resume within 1,000 s, and halved traffic within 1,200 s. Harm that takes twenty minutes to heal sends the same numbers for that long, and ran for
 [141 hours](../stay-on-control.md) under that rule. So those limits cannot come back beside `test_harm_that_takes_twenty_minutes_to_heal_does_not_get_its_treatment_back`.
 
-**Tests.** The last two in `tests/halting/test_suspending.py`, and `test_an_edit_that_accepts_a_lasting_level_lifts_its_suspension`.
+**Tests.** The last three in `tests/halting/test_suspending.py`, of which that on lesser harm is expected to fail, and `test_an_edit_that_accepts_a_lasting_level_lifts_its_suspension`.

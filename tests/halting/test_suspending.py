@@ -276,3 +276,8 @@ def test_after_six_hours_only_the_clusters_that_stay_broken_stay_suspended_until
     whole, rest = run.history.suspensions
     assert (whole.clusters, rest.clusters, rest.from_us) == ((), ("c02",), whole.until_us)
     assert rest.until_us > T0 + 22_300 * S and not rest.evidence and not run.trip
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lasting change looks the same")
+def test_lesser_harm_that_outlasts_six_suspended_hours_does_not_get_its_treatment_back():
+    assert max(live(PLAIN, incident(600, DAY_S, 0.05), 22_400).treated_s) < 700
