@@ -15,6 +15,7 @@ Harm was withdrawn after 24 s, against 20 s with a quorum. A harmless experiment
 **What lost.**
 - *Control for all after 45 s with no quorum.* It stops harmless experiments too.
 - *Each node judges its own measurements.* A node cannot undo a setting that an agent applied, and it would exclude just the rows that show the harm.
+- *A lone server keeps its nodes.* We tried it on real servers. The harm still ran, since nobody takes over the lost servers' shards without a quorum. And a cut-off server then kept nodes that had others to go to.
 
 **What is left.** A server that has lost two peers as well sends its nodes away, since it cannot tell that from being cut off itself, when they would do better
 elsewhere. Those nodes see the same bytes as ones in a cut-off zone, which are promised their lease. Nor can a node be told anything

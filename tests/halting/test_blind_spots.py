@@ -314,3 +314,13 @@ def test_a_few_values_on_the_good_side_do_not_make_a_metric_pass_for_lumps(harme
         )
 
     assert 0 < suspension(Metric("higher", halt_below=50), draw)[0] <= 90
+
+
+def spikes(control, treatment):
+    return lambda random, on: np.where(share(control, treatment)(random, on), 1e5, random.normal(20, 2, 1000))
+
+
+def test_rare_timeouts_suspend_unless_control_has_them_too(monkeypatch):
+    monkeypatch.setattr(f"{__name__}.BLOCK_S", 400)
+    assert all(suspension(Metric("lower"), spikes(0, 0.0007), seed=seed) for seed in range(10))
+    assert not any(suspension(Metric("lower"), spikes(0.001, 0.001), seed=seed) for seed in range(10))

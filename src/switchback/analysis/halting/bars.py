@@ -12,7 +12,7 @@ import numpy as np
 
 from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.signals import Flags, Floats, Signal, over
-from switchback.analysis.halting.strays import MOST_STRAYS, Lumps, OddLooks
+from switchback.analysis.halting.strays import LEAST_ODD, MOST_STRAYS, Lumps, OddLooks
 from switchback.analysis.halting.tally import ALIKE
 from switchback.analysis.halting.traffic import Traffic
 
@@ -61,6 +61,8 @@ class Bars:
         self._signed, self._by_peers = np.zeros(shape, bool), np.zeros(shape, bool)
         self._no_shares, self._negative, self._wild = OddLooks(shape), OddLooks(shape), OddLooks(shape)
         self._lumps = Lumps(shape, self.sign < 0)
+        self._spikes = OddLooks(shape)
+        """Of control's, those that a few values took past the bar. Treatment's then count as so few."""
         self._pending_negative, self._harmed = np.zeros(shape), np.zeros(shape, bool)
         self._to_twice = np.full(shape, np.nan)
         """From what is usual to twice as bad."""
@@ -157,6 +159,9 @@ class Bars:
         self._tainted |= self.only_treated & self.learned & ~treated[:, None]
         self.only_treated &= treated[:, None] | (reading[2] <= 0)
         self._lumps.add(scatter, reading[0], treated[:, None] & (self._excess(reading) > 0))
+        on_control = ~treated[:, None] & (reading[2] > 0)
+        is_spike = LEAST_ODD * self._spike(reading, scatter) > np.abs(reading[0])
+        self._spikes.add(is_spike & on_control, on_control, passed_s)
         total, divisor, _, squares = self._sums
         usual = over(total, divisor * self.measured)
         usual = np.where(self.traffic, traffic.by_signal(traffic.usual), usual)
@@ -190,9 +195,9 @@ class Bars:
         single = np.where(self.is_share, 1, to_twice * self._divisor_of_one(reading))
         most = np.maximum(to_twice * reading[1] / PLAIN_EVENTS, MOST_EVENTS * single)
         event = np.fmin(np.fmax(self._event(reading), by_noise), most)
-        excess = self._excess(reading)
-        own_lump = over(scatter * (excess > 0), np.fmax(np.abs(reading[0]), np.abs(self.usual) * reading[1]))
-        return np.asarray(excess / np.fmax(np.fmax(event, own_lump), self.lump.clip(1e-100)))
+        expected = self._spikes.common | ~self._lumps.is_known
+        lump = np.fmax(self._spike(reading, scatter) * expected, self.lump.clip(1e-100))
+        return np.asarray(self._excess(reading) / np.fmax(event, lump))
 
     def without_strays(self, reading: Floats) -> Floats:
         """A total and its divisor. One far too good would outweigh any harm for long after."""
@@ -259,6 +264,11 @@ class Bars:
 
     def _excess(self, reading: Floats) -> Floats:
         return np.asarray(self.sign * (reading[0] - self.bar * reading[1]))
+
+    def _spike(self, reading: Floats, scatter: Floats) -> Floats:
+        """The size of the lumps that take a look past the bar."""
+        total = np.fmax(np.abs(reading[0]), np.abs(self.usual) * reading[1])
+        return over(scatter * (self._excess(reading) > 0), total)
 
     def _raised(self, levels: Floats, factor: Floats | float) -> Floats:
         return np.asarray(levels + self._times_as_bad(np.abs(levels), factor) - np.abs(levels))

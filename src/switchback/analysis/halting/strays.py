@@ -64,15 +64,15 @@ class Lumps:
         """The middle one, once they cannot all be strays. A good thing has the benefit of its very first."""
 
     @property
-    def _is_known(self) -> Flags:
+    def is_known(self) -> Flags:
         return np.asarray(self._latest[..., MOST_STRAYS] >= 0)
 
     def add(self, scatter: Floats, totals: Floats, may_be_harm: Flags) -> None:
         """What may be harm counts only until a size is known."""
-        cells = (totals != 0) & ~(may_be_harm & self._is_known)
+        cells = (totals != 0) & ~(may_be_harm & self.is_known)
         self._latest[cells, 1:] = self._latest[cells, :-1]
         self._latest[cells, 0] = scatter[cells] / np.abs(totals[cells])
-        self.size = np.fmax(lower_median(self._latest), 0) * (self._is_good | self._is_known)
+        self.size = np.fmax(lower_median(self._latest), 0) * (self._is_good | self.is_known)
 
     def assume(self, sizes: Floats) -> None:
         """On the word of an earlier watch."""
