@@ -124,6 +124,12 @@ def test_times_beside_the_blocks_numbers_bound_their_length(answer, run):
     assert answer(dated, *UNDECLARED, "--block", "1m") == answer(text, *UNDECLARED, "--block", "1m")
 
 
+def test_they_bound_a_plan_s_history_too(run):
+    dated = with_time(CLEAN, lambda b, s: datetime(2027, 2, 1) + timedelta(minutes=5 * b))
+    result = run(dated, "plan", "--history-block", "1h", "--effect", "2%")
+    assert "are 5m apart, so --history-block is too long" in result.stderr
+
+
 def test_times_beside_the_numbers_never_lengthen_a_block(answer, run):
     nightly = with_time(CLEAN, lambda b, s: datetime(2027, 2, 1) + timedelta(days=b))
     assert "Give --block" in run(nightly, *BY_TIMES).stderr

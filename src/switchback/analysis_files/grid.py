@@ -24,6 +24,7 @@ from switchback.analysis_files.formats import COLUMNS, MAX_ROWS, read_columns
 from switchback.analysis_files.totals import find_totals, refuse_running_totals
 from switchback.errors import InputError
 from switchback.ledger.values import MAX_MAGNITUDE
+from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Metric
 from switchback.schedule.rules import MAX_CLUSTERS, MAX_LISTED_VALUES
 
@@ -54,6 +55,20 @@ class Grid:
     @property
     def notes(self) -> list[str]:
         return [f"The rows of {name[:60]!r} add up other rows, so they are left out." for name in self.totals]
+
+    def block_length_us(self, given_us: int | None, file: Path, option: str) -> int:
+        """From its times, or else from the user's `option`, which they must not rule out."""
+        if self.block_us and given_us not in (None, self.block_us):
+            apart = format_duration(self.block_us)
+            raise InputError(f"The times in {file.name} are {apart} apart. Leave out {option}.")
+        if self.spacing_us and (given_us or 0) > self.spacing_us:
+            apart = format_duration(self.spacing_us)
+            raise InputError(f"The times in {file.name} are {apart} apart, so {option} is too long.")
+        if not (block_us := given_us or self.block_us):
+            raise InputError(
+                f"{file.name} does not say how long a block was. Give {option}, such as {option} 20m."
+            )
+        return block_us
 
     def table(self, washout_slices: int, name: str, metric: Metric) -> Table:
         slices = self.counts.shape[2]

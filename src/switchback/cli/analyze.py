@@ -15,7 +15,7 @@ from switchback.analysis_files.grid import read_grid
 from switchback.cli.output import json_option, note
 from switchback.cli.results import EXIT_CODES, detail_option, exit_code_option, show
 from switchback.errors import InputError
-from switchback.schedule.durations import format_duration, parse_duration_us
+from switchback.schedule.durations import parse_duration_us
 from switchback.schedule.experiment import Metric
 
 
@@ -79,16 +79,7 @@ def analyze_command(
     grid = read_grid(file, by=by)
     for line in grid.notes:
         note(line)
-    if grid.block_us and block_us not in (None, grid.block_us):
-        raise InputError(
-            f"The times in {file.name} are {format_duration(grid.block_us)} apart. Leave out --block."
-        )
-    if grid.spacing_us and (block_us or 0) > grid.spacing_us:
-        raise InputError(
-            f"The times in {file.name} are {format_duration(grid.spacing_us)} apart, so --block is too long."
-        )
-    if not (block_us := block_us or grid.block_us):
-        raise InputError(f"{file.name} does not say how long a block was. Give --block, such as --block 20m.")
+    block_us = grid.block_length_us(block_us, file, "--block")
     table = replace(
         grid.table(washout_slices, "metric", metric),
         settles_within_us=settles_within_us,

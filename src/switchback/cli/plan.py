@@ -230,12 +230,7 @@ def _from_file(file: Path, block_us: int | None, washout_slices: int | None) -> 
     grid = read_grid(file, optional=("arm",))
     for line in grid.notes:
         note(line)
-    if grid.block_us and block_us not in (None, grid.block_us):
-        raise InputError(
-            f"The times in {file.name} are {format_duration(grid.block_us)} apart. Leave out --history-block."
-        )
-    if not (block_us := block_us or grid.block_us):
-        raise InputError(f"Say how long one block of {file.name} is, as in --history-block 5m.")
+    block_us = grid.block_length_us(block_us, file, "--history-block")
     slices = grid.counts.shape[2]
     if (grid.arms == 0).any() and (grid.arms == 1).any():
         if washout_slices is None:
