@@ -5,6 +5,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 const MAX_BATCH = 2_000;
 const MAX_WAITING = 200_000;
+/** An agent that restarts remembers this client, and counts a death unless it hears the closing call. */
+const CLOSING_MS = 10_000;
 
 export class Recorder {
   dropped = 0;
@@ -13,6 +15,7 @@ export class Recorder {
   #url;
   #waiting = [];
   #closing = false;
+  #giveUpAt = Infinity;
   #running;
 
   constructor(agentUrl) {
@@ -33,6 +36,7 @@ export class Recorder {
 
   async close() {
     this.#closing = true;
+    this.#giveUpAt = performance.now() + CLOSING_MS;
     await this.#running;
   }
 
@@ -55,7 +59,7 @@ export class Recorder {
         const response = await fetch(this.#url, { method: "POST", headers, body, signal });
         const answer = await response.text();
         if (response.ok) return;
-        if (response.status < 500) {
+        if (response.status < 500 && response.status !== 408) {
           this.dropped += measurements.length;
           console.error(`The agent refused a batch: ${answer}`);
           return;
@@ -63,7 +67,7 @@ export class Recorder {
       } catch {
         // It may or may not have arrived. Sending it again is safe.
       }
-      if (this.#closing && !measurements.length) return; // An agent that is away has forgotten this client.
+      if (!measurements.length && performance.now() > this.#giveUpAt) return;
       await sleep(250 + 500 * Math.random());
     }
   }
