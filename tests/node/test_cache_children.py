@@ -101,6 +101,16 @@ def test_a_worker_follows_once_its_parent_has_ended(platform, number):
         assert parent.stdout.readline() == b"control\n"
 
 
+@pytest.mark.parametrize("call", ["os.execv", "unwatched_execv"])
+def test_a_worker_follows_once_its_parent_runs_another_program(platform, call):
+    with cache_with_a_worker(
+        "unwatched_execv = os.execv", then=f"{call}('/bin/sleep', ['sleep', '900'])"
+    ) as parent:
+        until(lambda: len(platform.streams) == 2)
+        halt(platform)
+        assert parent.stdout.readline() == b"control\n"
+
+
 def test_a_worker_follows_once_its_parent_has_closed_the_node(platform):
     with cache_with_a_worker(then="node.close(90)") as parent:
         until(lambda: len(platform.streams) == 2)

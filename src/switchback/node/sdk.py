@@ -146,6 +146,8 @@ class Node(RequestSource):
                 if not self._running:
                     self._running = RunningStream(self._options, self, self._vouched_until_us)
                     self._vouched_until_us = None
+                    if self._parent_watch:
+                        self._parent_watch.close()
                     if is_unused:
                         self._running.stream.note_unused()
                     if flipper := self._running.stream.flipper:
@@ -181,6 +183,8 @@ class Node(RequestSource):
         self._follow(self._first_pin)
         if running and self._options.on_flip:
             self._parent_watch = running.stream.parent_watch
+            if self._parent_watch:
+                self._parent_watch.disown()
             # A child that the callback forks does not follow, or else its own callback would fork another.
             if (self._serves_to_the_end or self._pending_controls) and not running.is_in_callback:
                 self._vouched_until_us = self._options.clock.monotonic_us()

@@ -445,6 +445,8 @@ class Stream(GrantHolder):
 
     async def _close(self, timeout_s: float | None) -> bool:
         self._tell_children()
+        if self.parent_watch:
+            self.parent_watch.close()
         self._warnings.review(self._pin.asked.copy(), self._clock.monotonic_us())
         if not self._keeps_its_arms:
             self._learn(self.grant_state._replace(experiments=()))
