@@ -126,6 +126,7 @@ class Children:
         Raises OSError if an adopter could not even be told that children had rows.
         """
         self.slots = Slots(_map_slots(spool))
+        self.slots.mark_ends()
         self.board = Board(ChildRoster(_map_roster(spool)))
         self.board.trusted_until_us = clock.monotonic_us() + TRUSTED_US
         self._spool = spool
@@ -176,6 +177,7 @@ class Children:
         self._looked_us = now_us
 
     def logged(self) -> None:
+        self.slots.note_logged(self._spool.progress.child_cuts)
         self.slots.free()
         if self._taken_rows:
             last = next(reversed(self._spool.backlog.entries.values()), None)

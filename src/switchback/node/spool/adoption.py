@@ -135,11 +135,11 @@ class Orphan:
         except OSError:
             whole = False
         try:
-            if (
-                SLOTS_NAME in folder.names()
-            ):  # Children may be alive, so their slots are sealed and not just read.
+            if progress.child_cuts or SLOTS_NAME in folder.names():
+                # Children may be alive, so their slots are sealed and not just read.
                 with folder.map_existing(SLOTS_NAME) as memory:
-                    whole &= Slots(memory).take(table, progress.child_cuts, last=True)[1]
+                    whole &= (slots := Slots(memory)).fit(progress.child_cuts)
+                    whole &= slots.take(table, progress.child_cuts, last=True)[1]
         except (OSError, ValueError):
             whole = False
         # A row's time is its last word, so one that the kill cut short has none.

@@ -64,7 +64,7 @@ class Table(dict[Shape, bytearray]):
     notes: tuple[Note, ...] = ()
     """Those that `recover_page` has found."""
     damaged_rows = 0
-    """That it has left out for failing their checksum, as far as they could be counted."""
+    """Left out for failing their checksum, as far as they could be counted."""
 
     def add(self, shape: Shape, rows: bytearray) -> None:
         if (held := self.setdefault(shape, rows)) is not rows:
@@ -99,6 +99,10 @@ CHECK_HEAD = _DEFINITION.pack(5, _NOTE_NUMBER, 2) + msgspec.msgpack.encode([0]).
 """With the two words, it is the first entry. To an earlier release that is a note which says nothing."""
 CHECK_BYTES = len(CHECK_HEAD) + CHECK_WORDS.size
 NO_CHECK = b"\xff" * WORD_BYTES
+_CHECK_WORD = struct.Struct("Q")
+_FIRST_ENTRY = HEADER_BYTES + CHECK_BYTES
+_END_NOTE = note_entry(Note(0))
+"""Rows that have turned to zeros are damage if anything follows them."""
 
 
 class Page:
@@ -107,8 +111,12 @@ class Page:
         self._appender = Appender(memory)
         self._appender.write(MAGIC + b"\0" + CHECK_HEAD + NO_CHECK)
         self._appender.begin_check()
-        self.read_bytes = self._counted_bytes = HEADER_BYTES + CHECK_BYTES
+        self.read_bytes = self._counted_bytes = _FIRST_ENTRY
         self._counted_rows = 0
+        self._read_check = 0
+        """What the check word was at `read_bytes`."""
+        self.is_damaged = False
+        """Then no later row of it is believed either, since a definition may be lost."""
         self._shapes: dict[int, Shape] = {}
         self._writers: dict[Shape, Writer] = {}
         self._numbers = count(1)
@@ -161,21 +169,35 @@ class Page:
         self._appender.seal()
 
     def read_into(self, table: Table, *, consume: bool = True) -> None:
-        end = self.written_bytes
-        if end > self.read_bytes:
-            for shape, rows in _parse(self.memory[self.read_bytes : end], self._shapes, []):
+        """Requests may be writing, so the check word says where to stop."""
+        least = self.written_bytes
+        (check,) = _CHECK_WORD.unpack_from(self.memory, _FIRST_ENTRY - WORD_BYTES)
+        data = self.memory[self.read_bytes : (end := _FIRST_ENTRY + (check >> 32))]
+        is_sound = least <= end <= self.written_bytes and not end % WORD_BYTES
+        self.is_damaged |= not (is_sound and extend_check(self._read_check, data) == check)
+        if self.is_damaged:
+            table.damaged_rows += self._most_rows(self.read_bytes, end := self.written_bytes)
+        elif data:
+            for shape, rows in _parse(data, self._shapes, []):
                 table.add(shape, rows)
         if consume:
             self.read_bytes = self._counted_bytes = end
-            self._counted_rows = 0
+            self._counted_rows, self._read_check = 0, check
 
     def count_unread(self) -> int:
         """It looks only at the rows since it was last asked."""
         end = self.written_bytes
-        found = _parse(self.memory[self._counted_bytes : end], self._shapes, [])
-        self._counted_rows += sum(len(rows) // (shape.words * WORD_BYTES) for shape, rows in found)
+        self._counted_rows += self._most_rows(self._counted_bytes, end)
         self._counted_bytes = end
         return self._counted_rows
+
+    def _most_rows(self, start: int, end: int) -> int:
+        """Exact, unless damage hides where they begin."""
+        try:
+            found = _parse(self.memory[start:end] + _END_NOTE, self._shapes, [])
+            return sum(len(rows) // (shape.words * WORD_BYTES) for shape, rows in found)
+        except FormatError:
+            return (end - start) // WORD_BYTES // min((each.words for each in list(self._writers)), default=2)
 
 
 def recover_page(data: bytes, read_bytes: int, table: Table) -> bool:

@@ -92,7 +92,10 @@ class Recorder:
 
     def has_room(self, size_bytes: int) -> bool:
         """Whether the page can take that much more, and still has its reserve."""
-        return not self.page.spilled and self.page.written_bytes + size_bytes <= self._usable_bytes
+        return (
+            not (self.page.spilled or self.page.is_damaged)
+            and self.page.written_bytes + size_bytes <= self._usable_bytes
+        )
 
     @property
     def _usable_bytes(self) -> int:
@@ -118,9 +121,13 @@ class Recorder:
                     for page in pages:
                         page.seal()
                     self.page, self._spill, self._closed = next_page or self.page, None, last
-                dropped, self._dropped_taken = self._dropped - self._dropped_taken, self._dropped
             for page in pages:
                 page.read_into(table)
+            with self._writing:
+                self._dropped, table.damaged_rows = self._dropped + table.damaged_rows, 0
+                dropped, self._dropped_taken = self._dropped - self._dropped_taken, self._dropped
+            if self.page.is_damaged and not last:
+                self._on_full()
             if not last:
                 self._set_alarm()
             if next_page or last:

@@ -7,6 +7,9 @@ instant.
 A child claims a free slot. For each row it marks the slot busy, copies, and then commits the new length. The
 reader seals every claimed slot, takes the committed rows, logs them, and frees the slot. A row whose commit
 came after the seal fails, and its child writes it elsewhere. So each row is taken exactly once.
+
+Each slot ends in a word that is never 0, and the first slot's counts the cuts that have been logged. So an
+adopter can tell if a slot, or the end of the log, has been wiped.
 """
 
 import mmap
@@ -31,7 +34,8 @@ SLOT_BYTES = 4096
 MAX_SLOTS = 256
 
 _STATE = struct.Struct("q")
-ROOM_BYTES = SLOT_BYTES - _STATE.size - CHECK_BYTES
+_END, _END_MAGIC = struct.Struct("<4sI"), b"SLOT"
+ROOM_BYTES = SLOT_BYTES - _STATE.size - CHECK_BYTES - _END.size
 _LENGTH = 0xFFF
 _BUSY, _SEALED, _ODD_CUT = 1 << 12, 1 << 13, 1 << 14
 _PID_SHIFT, _PID_BITS = 16, 22
@@ -49,6 +53,20 @@ class Slots:
         self._sealed: list[int] = []
         self.taken: dict[int, Table] = {}
         """By owner, the rows that the last call of `take` found, until `free`."""
+
+    def mark_ends(self) -> None:
+        """For the parent, before any fork."""
+        for start in self._starts:
+            _END.pack_into(self._memory, start + SLOT_BYTES - _END.size, _END_MAGIC, 0)
+
+    def note_logged(self, cuts: int) -> None:
+        self._memory[SLOT_BYTES - _END.size : SLOT_BYTES] = _END.pack(_END_MAGIC, cuts % (1 << 32))
+
+    def fit(self, cuts: int) -> bool:
+        """Whether they are all there, and a log with so many cuts has every row that has left them."""
+        ends = [_END.unpack_from(self._memory, start + SLOT_BYTES - _END.size) for start in self._starts]
+        marked = [logged for magic, logged in ends if magic == _END_MAGIC]
+        return not marked or (len(marked) == len(ends) and marked[0] <= cuts)  # 0.6.0 marked none.
 
     def _state(self, start: int) -> int:
         return int(_STATE.unpack_from(self._memory, start)[0])
