@@ -11,9 +11,14 @@ import pytest
 from switchback.agent.apps import port
 from switchback.agent.apps.clients import Clients
 from switchback.agent.apps.signed_stamps import SignedStamps, Signer
+from switchback.agent.shipper import _Call, _to_spool
 from switchback.agent.stream import open_stream
+from switchback.agent.targets.observer import Observations
 from switchback.clock import SECOND_US
+from switchback.ledger.columns import runs_of
 from switchback.node.spool.folder import MemoryFolder
+from switchback.wire.batch import decode_batch
+from switchback.wire.node_report import NodeReport
 from switchback.wire.stamp import Arm, Stamp, Status
 from tests.agent.test_clients import look_until
 from tests.node.world import World
@@ -29,15 +34,20 @@ def a_request_is_its_body(monkeypatch):
 class Agent:
     def __init__(self, world):
         self.clock, self.clients, self.taken = SimulatedClock(), Clients(), []
-        stream = open_stream(
+        self.stream = stream = open_stream(
             world.link_config(self.clock), MemoryFolder(), world.random.randbytes(16).hex(), "agent", "app"
         )
         self.sending = asyncio.create_task(stream.link.run())
         shipper = SimpleNamespace(clients=self.clients, submit=self._submit)
         self.port = port.Port(stream, shipper, Signer(b"k" * 32), self.clock)
+        stream.describe = lambda: NodeReport(self.port.asked)
 
     async def _submit(self, call, digest, found, size_bytes):
         self.taken += found.table
+        rows, seq = _to_spool(_Call(call, digest, found, None), 0), self.stream.spool.progress.next_seq
+        assert self.stream.cut_calls([rows], Observations(), 0)
+        batch = decode_batch(self.stream.spool.backlog.read(self.stream.spool.backlog.entries[seq]))
+        self.rows_asked = runs_of(batch, b"", 0, 0)[0].asked
         return "new", 0, 0
 
     async def evaluate(self, key="eviction", client="web"):
@@ -113,3 +123,21 @@ async def test_half_an_emoji_costs_no_measurement(sent, kept):
     await agent.record(await agent.evaluate(client=sent), labels={"query": sent})
     ((stamps, _, labels),) = agent.taken
     assert stamps and labels[0].endswith(kept)
+
+
+@pytest.mark.parametrize("context", ["canary", None])
+@simulated
+async def test_a_client_that_asks_speaks_only_for_itself(context):
+    agent, _ = await two_agents()
+    await agent.record(await agent.evaluate(client=context), "canary")
+    for client, asked in ("plain", ()), ("canary", True):
+        await agent.record(None, client)
+        assert agent.rows_asked == asked
+
+
+@simulated
+async def test_a_look_before_the_start_is_no_ask():
+    (world := World()).platform.start_us += 20 * SECOND_US
+    agent = Agent(world)
+    await asyncio.sleep(1)
+    assert await agent.evaluate() and agent.port.asked == ()

@@ -157,7 +157,7 @@ def _to_spool(call: _Call, now_us: int) -> CallRows:
     rows = to_rows(call.found.table, call.found.long_requests)
     ends_us = [] if call.found.is_named else [each.times_us[end] for each in rows for end in (0, -1)]
     unwatched_us = (min(ends_us), max(ends_us) + 1) if ends_us else None
-    return CallRows(_to_number(call.digest), call_id, rows, unwatched_us)
+    return CallRows(_to_number(call.digest), call_id, rows, unwatched_us, call.found.client_asked)
 
 
 def _to_number(digest: bytes) -> int:

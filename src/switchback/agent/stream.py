@@ -40,6 +40,7 @@ class CallRows(NamedTuple):
     id: CallId | None
     rows: list[Rows]
     unwatched_us: Span | None = None
+    asked: tuple[str, ...] | None = None
 
 
 class AgentStream(GrantHolder):
@@ -102,11 +103,19 @@ class AgentStream(GrantHolder):
         if halts := self.halts():
             node = replace(node or NodeReport(), halts=halts)
         for each in first:
-            own = CacheReport(node=node, call=each.digest, call_id=each.id, unwatched_us=each.unwatched_us)
+            own = CacheReport(
+                node=node,
+                call=each.digest,
+                call_id=each.id,
+                unwatched_us=each.unwatched_us,
+                rows_asked=each.asked,
+            )
             batches += self.spool.batches_of(each.rows, None, False, (), own)
         report = seen.report
         if node:
-            report = replace(report or CacheReport(), node=node, call=last.digest, call_id=last.id)
+            report = replace(
+                report or CacheReport(), node=node, call=last.digest, call_id=last.id, rows_asked=last.asked
+            )
         if last.unwatched_us:
             report = replace(report or CacheReport(), unwatched_us=last.unwatched_us)
         return batches + self.spool.batches_of(last.rows, watermark_us, True, seen.dropped, report)

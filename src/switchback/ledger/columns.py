@@ -69,6 +69,8 @@ def runs_of(
 
 def _asked(batch: Batch, watermark_us: int) -> Asked:
     """A node that has asked for all says nothing. Nor does an adopter, but that never moves a watermark."""
+    if batch.cache and batch.cache.rows_asked is not None:
+        return batch.cache.rows_asked
     if batch.cache and (own := batch.cache.node):
         return True if own.asked is None else own.asked
     return (batch.watermark_us or 0) > watermark_us

@@ -179,3 +179,5 @@ class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     causes: Annotated[tuple[Cause, ...], Meta(max_length=MAX_GROUPS)] = ()
     unwatched_us: tuple[Instant, Instant] | None = None
     """A half-open span in which the stream had a client whose death it would not report."""
+    rows_asked: Names | None = None
+    """If the batch's rows are of a client that has asked for fewer experiments than `node` says: its own."""

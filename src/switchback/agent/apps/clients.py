@@ -28,6 +28,7 @@ class _Heard(NamedTuple):
     at_us: int
     listened_us: int
     is_guest: bool
+    asked: set[str]
 
 
 class Clients:
@@ -49,7 +50,9 @@ class Clients:
             raise InputError(f"This agent has {MAX_CLIENTS:,} clients. Give one name to each process.")
         self.has_had_any = True
         is_guest = as_guest and (last is None or last.is_guest)
-        self._heard[name] = _Heard(now_us, self._listen_until(now_us), is_guest)
+        self._heard[name] = _Heard(
+            now_us, self._listen_until(now_us), is_guest, last.asked if last else set()
+        )
         self._caught_up_us.setdefault(name, now_us)
 
     def note_caught_up(self, name: str, now_us: int) -> None:
@@ -65,6 +68,10 @@ class Clients:
         """Only a record call makes a client known."""
         if name in self._heard:
             self.hear(name, now_us, as_guest=True)
+
+    def asked_by(self, name: str | None) -> set[str]:
+        """The experiments that it has asked for. What is added is kept for as long as the client is known."""
+        return self._heard[name].asked if name and name in self._heard else set()
 
     def watches(self, name: str) -> bool:
         return name in self._heard and not self._heard[name].is_guest

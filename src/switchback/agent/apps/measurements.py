@@ -69,7 +69,9 @@ class Sorted(msgspec.Struct):
     is_named: bool = False
     """Its client's death would be seen."""
     asked: set[str] = set()
-    """The experiments that had been asked for where its requests were evaluated."""
+    """The experiments that its stamps say were asked for."""
+    client_asked: tuple[str, ...] | None = None
+    """All that its named client has asked for, if others have asked for more."""
 
 
 _decoder = msgspec.json.Decoder(RecordCall)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Collection
 from typing import Any
 
 import msgspec
@@ -28,6 +29,7 @@ from switchback.node.stamper import GrantState, Settings, due
 from switchback.service.bodies import read_body
 from switchback.service.openapi import Operation, described
 from switchback.timing import RECORD_WINDOW_US
+from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.stamp import Stamp
 
 _NOT_READY = "The agent has not reached a Switchback server yet. Run control."
@@ -70,12 +72,14 @@ class _Moment:
     def keys(self) -> list[str]:
         return [key for name, own in self.settings.items() for key in (name, *(f"{name}.{s}" for s in own))]
 
-    def experiments_of(self, key: str) -> list[str]:
-        """Those that have this flag."""
+    def experiments_of(self, key: str | None) -> list[str]:
+        """Those that have this flag, or all for None. A look before the start applies nothing."""
         return [
             name
-            for name, own in self.settings.items()
-            if key == name or (key.startswith(f"{name}.") and key[len(name) + 1 :] in own)
+            for name in (stamp.experiment for stamp in self.stamps)
+            if key is None
+            or key == name
+            or (key.startswith(f"{name}.") and key[len(name) + 1 :] in self.settings[name])
         ]
 
     def answer(self, key: str, signed: str) -> Flag | None:
@@ -137,7 +141,7 @@ class Port:
             code = "INVALID_CONTEXT" if isinstance(error, msgspec.ValidationError) else "PARSE_ERROR"
             return failure(400, f'{error}. Send {{"context": {{}}}}.', code, key)
         grant_state, now_us = self._stream.grant_state, self._clock.monotonic_us()
-        watched = 0
+        client, watched = None, 0
         if asked.context and "client" in asked.context:
             with contextlib.suppress(ValueError):  # The app may use that attribute for something else.
                 client = msgspec.json.decode(asked.context["client"], type=str)
@@ -148,9 +152,9 @@ class Port:
         if self._moment.grant_state is not grant_state or now_us >= self._moment.until_us:
             self._moment = _Moment(grant_state, now_us)
         moment = self._moment
-        self._asks.names.update(moment.settings if key is None else moment.experiments_of(key))
+        so_far = self._note_asked(client, moment.experiments_of(key))
         issued_us = grant_state.fix.at(now_us).middle_us
-        signed = self._signer.sign(SignedStamps(moment.stamps, issued_us, self._asks.names, watched))
+        signed = self._signer.sign(SignedStamps(moment.stamps, issued_us, so_far, watched))
         if key is None:
             flags = [flag for each in moment.keys() if (flag := moment.answer(each, signed))]  # noqa: SIM118
             return answer(200, Flags(flags, {"stamp": signed}))
@@ -158,6 +162,14 @@ class Port:
             return answer(200, flag)
         why = f"No current experiment of {self._stream.link.cluster} has this name or setting."
         return failure(404, why, "FLAG_NOT_FOUND", key)
+
+    def _note_asked(self, client: str | None, experiments: Collection[str]) -> set[str]:
+        """Returns all that the client is known to have asked for."""
+        self._asks.names.update(experiments)
+        so_far = self._shipper.clients.asked_by(client)
+        so_far.update(experiments)
+        so_far &= self._asks.names
+        return so_far
 
     async def _record(self, request: web.Request) -> web.Response:
         body = await read_body(request, MAX_BODY_BYTES)
@@ -190,7 +202,8 @@ class Port:
         found = Sorted()
         for _ in sort_out(call, self._signer, now.middle_us, self._clock.wall_us(), found):
             await asyncio.sleep(0)
-        self._asks.names |= found.asked
+        if (so_far := self._note_asked(call.client, found.asked)) != self._asks.names and call.client:
+            found.client_asked = tuple(sorted(so_far)[:MAX_GROUPS])
         outcome, unstamped, stale = await self._shipper.submit(
             call.id, blake3(body).digest(16), found, len(body)
         )

@@ -30,7 +30,7 @@ class SignedStamps(NamedTuple):
     stamps: tuple[Stamp, ...]
     issued_us: int
     asked: Set[str] = frozenset()
-    """The experiments that its agent's clients had asked for. Only those with a stamp are carried."""
+    """The experiments that its client had asked for. Only those with a stamp are carried."""
     watched: int = 0
     """The `client_number` of the client that it was given to, if that agent would tell of its death."""
 

@@ -163,7 +163,11 @@ class Spool:
         """They must be logged. The last moves the watermark, and has `lost` and all of `cache`."""
         progress, offset_us = self.progress, self._offset_us
         in_each = cache and CacheReport(
-            node=cache.node, call=cache.call, driver=cache.driver, call_id=cache.call_id
+            node=cache.node,
+            call=cache.call,
+            driver=cache.driver,
+            call_id=cache.call_id,
+            rows_asked=cache.rows_asked,
         )
         vague, groups = self._part_vague(groups)
         parts, held_us, final_us = list(split(vague, self._batch_bytes)), None, None
