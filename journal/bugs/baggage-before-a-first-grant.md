@@ -1,4 +1,4 @@
-# The baggage of a caller that has reached no server is ignored (open)
+# The baggage of a caller that has reached no server is ignored
 
 **Found by** a model tester of the clients.
 
@@ -6,7 +6,14 @@
 
 **Cause.** With no grant, a node signs with its own token, which the other cannot check.
 
-**Fix.** None yet. The two share no secret, so today that member is one that any outsider could send, to have requests excluded at will. The install's certificate is no secret either.
-Each `client.toml` would need a key of the install's, or each grant one for every credential.
+**Fix.** Such a node signs with a key that follows from its cluster and its token's digest. Where a cluster has several credentials, each grant has all their keys.
 
-**Test.** `test_a_caller_with_no_grant_and_its_own_token_is_believed`, which is expected to fail.
+| Other option | Why not |
+|---|---|
+| Believe an unsigned member that confirms nothing | Any outsider could have requests excluded at will. |
+| A key of the install's in each `client.toml` | Files that are already deployed would lack it. |
+
+**Cost.** 18 bytes in a grant for each credential, and as many hashes for a member that is forged. Whoever can read the metadata can make these keys, and so have requests excluded.
+A caller with no grant is not believed between 0.6.0 and this release.
+
+**Test.** `test_a_caller_with_no_grant_is_believed_only_if_its_token_works_for_the_cluster`.

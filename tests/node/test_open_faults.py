@@ -2,7 +2,6 @@
 
 import pytest
 
-from switchback.node.integrations.baggage import StampCarrier
 from tests.node.processes import run
 from tests.node.test_children import PATIENT
 
@@ -16,9 +15,3 @@ os.truncate(node._running.stream.spool.folder.path / "page-0000000000", 0)
 node.begin().record(n=1)
 """
     run(PATIENT + program)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The two share no secret")
-def test_a_caller_with_no_grant_and_its_own_token_is_believed():
-    member = StampCarrier("c", "front").member(b"\x90", 0)
-    assert StampCarrier("c", "back", lambda: [b"granted"]).token_in(member, 0) == b"\x90"

@@ -48,7 +48,9 @@ class _Middleware(Generic[App]):
         """`skip` lists paths that are not measured, such as a health check's."""
         self._app, self._node = app, node
         self._skip = frozenset([skip] if isinstance(skip, str) else skip)
-        self._carrier = StampCarrier(node.cluster, node.config.node_token, lambda: node.signing_keys)
+        self._carrier = StampCarrier(
+            node.cluster, node.config.node_token, lambda: node.signing_keys + node.caller_keys
+        )
         node.has_middleware = node.open_requests.is_measuring = True
 
     def _measures(self, prefix: str, path: str) -> bool:

@@ -1,12 +1,12 @@
 """The JSON of `credentials`, and the tokens that a client makes for itself."""
 
-import hashlib
 import secrets
 from typing import Annotated, Literal
 
 import msgspec
 
 from switchback.clock import SECOND_US
+from switchback.wire.caller_keys import token_hash as token_hash
 
 ID_DIGITS = 12
 DEFAULT_GRACE_US = 86_400 * SECOND_US
@@ -18,10 +18,6 @@ TokenHash = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 
 def new_token() -> str:
     return "swb_" + secrets.token_urlsafe(32)
-
-
-def token_hash(token: str) -> str:
-    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
 class CredentialView(msgspec.Struct, frozen=True):

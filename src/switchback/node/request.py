@@ -191,6 +191,8 @@ class RequestSource(RequestSourceBase):
     """That reads every token, whether or not a reply carries it."""
     signing_keys: tuple[bytes, ...] = ()
     """From its latest grants, for what the cluster's nodes tell each other. The newest is first."""
+    caller_keys: tuple[bytes, ...] = ()
+    """From its latest grant, for what nodes tell it that have none."""
 
     def __init__(self, clock: Clock, *, is_cache: bool = False) -> None:
         self.open_requests = OpenRequests()

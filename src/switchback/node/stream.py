@@ -168,6 +168,7 @@ class Stream(GrantHolder):
     def on_grant(self, grant: Grant) -> None:
         if grant.signing_key and grant.signing_key not in self._source.signing_keys[:1]:
             self._source.signing_keys = grant.signing_key, *self._source.signing_keys[:1]
+        self._source.caller_keys = grant.caller_keys
         super().on_grant(grant)
 
     def _learn_grant(self) -> None:

@@ -214,6 +214,8 @@ class Grant(Message, frozen=True, tag=19):
     """For a reader that comes after another of its name, when that one ended."""
     opening: int | None = None
     """Names the `init` or restore that opened the install. An operator can go back to an earlier one."""
+    caller_keys: tuple[bytes, ...] = ()
+    """One for each of the cluster's credentials, if it has several. See caller_keys.py."""
 
 
 class Closed(Message, frozen=True, tag=20):

@@ -11,13 +11,14 @@ every HTTP client accepts.
 import base64
 import hmac
 import re
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
 from urllib.parse import quote, unquote
 
 from blake3 import blake3
 
 from switchback.clock import SECOND_US
+from switchback.wire.caller_keys import caller_key, token_hash
 
 HEADER = "baggage"
 PREFIX = "switchback."
@@ -37,15 +38,14 @@ class StampCarrier:
     """Writes and reads one cluster's member."""
 
     def __init__(self, cluster: str, node_token: str, granted: Callable[[], Sequence[bytes]] = tuple) -> None:
-        """`granted` gives the keys from the servers, latest first. Unlike tokens, all nodes have the same."""
+        """`granted` gives the keys from the servers, of which the first signs. All nodes have the same."""
         self._granted = granted
         self.key = PREFIX + quote(cluster, safe="")
-        secret = f"{self.key}={node_token}".encode(errors="surrogateescape")
-        self._secret = _derived(secret)
+        self._own_key = caller_key(cluster, token_hash(node_token))
 
     def member(self, token: bytes, now_us: int) -> str:
         stamps = base64.urlsafe_b64encode(token).decode().rstrip("=")
-        return f"{self.key}={stamps};signed={now_us}.{_tag(stamps, str(now_us), self._secrets()[0])}"
+        return f"{self.key}={stamps};signed={now_us}.{_tag(stamps, str(now_us), next(self._secrets()))}"
 
     def token_in(self, header: str, now_us: int) -> bytes | None:
         """OpenTelemetry escapes the `;` and `=` of a member that it passes on."""
@@ -59,11 +59,11 @@ class StampCarrier:
             return None
         return base64.urlsafe_b64decode(stamps + "==")
 
-    def _secrets(self) -> list[bytes]:
-        return [*map(_derived, self._granted()), self._secret]
+    def _secrets(self) -> Iterator[bytes]:
+        return map(_derived, (*self._granted(), self._own_key))
 
 
-@lru_cache(maxsize=256)
+@lru_cache(maxsize=2048)
 def _derived(secret: bytes) -> bytes:
     return blake3(secret, derive_key_context="switchback baggage 1").digest()
 

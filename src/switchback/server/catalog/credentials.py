@@ -22,6 +22,7 @@ from switchback.api.credentials import (
 )
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import FormatError, InputError, NotFoundError
+from switchback.wire.caller_keys import caller_key
 from switchback.wire.messages import Hello
 
 FORMAT = 1
@@ -62,6 +63,9 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True):
         if self.revoked or self.expires_us is None:
             return not self.revoked
         return now is not None and now.high_us < self.expires_us
+
+    def is_for_nodes_of(self, cluster: str) -> bool:
+        return self.role == "node" and any(fnmatchcase(cluster, pattern) for pattern in self.clusters)
 
     def view(self, now: Interval | None) -> CredentialView:
         state: State = "active" if self.lasting else "expiring"
@@ -135,9 +139,25 @@ class Access:
         self.admits_nodes = True
         self._denials: dict[str, Denial] = {}
         """By stream, oldest first."""
+        self._callers: dict[str, list[tuple[Credential, bytes]]] = {}
+        """By cluster."""
 
     def load(self, credentials: Iterable[Credential]) -> None:
-        self.credentials = {credential.id: credential for credential in credentials}
+        if (loaded := {credential.id: credential for credential in credentials}) != self.credentials:
+            self._callers = {}
+        self.credentials = loaded
+
+    def caller_keys(self, cluster: str) -> tuple[bytes, ...]:
+        """For a grant. A node has that of its own credential already."""
+        if cluster not in self._callers:
+            its = (each for each in self.credentials.values() if each.is_for_nodes_of(cluster))
+            self._callers[cluster] = [
+                (each, caller_key(cluster, each.sha256)) for each in its if not each.revoked
+            ]
+        if len(callers := self._callers[cluster]) < 2:
+            return ()
+        now = self._now()
+        return tuple(key for each, key in callers if each.works(now))
 
     def identify(self, token: str) -> Credential | None:
         """The credential of a token that works now."""
@@ -150,12 +170,7 @@ class Access:
     def admit(self, token: str, cluster: str) -> bool:
         """Whether a node may use this cluster. Ask again while it is connected: credentials end."""
         credential = self.identify(token)
-        return (
-            self.admits_nodes
-            and credential is not None
-            and credential.role == "node"
-            and any(fnmatchcase(cluster, pattern) for pattern in credential.clusters)
-        )
+        return self.admits_nodes and credential is not None and credential.is_for_nodes_of(cluster)
 
     def note_denied(self, hello: Hello) -> None:
         """A stranger's token leaves no trace, or anyone could write in `status`."""

@@ -140,6 +140,9 @@ class Shard:
                 redial_us=redial_us,
                 away_from_us=away_from_us(state, hello.stream),
                 opening=self._catalog.restoration.revisions_before,
+                caller_keys=self._catalog.access.caller_keys(self.cluster)
+                if hello.role in ("app", "cache")
+                else (),
             )
         return None
 
