@@ -17,8 +17,9 @@ has tried clones on other hardware.
 **What did not work, and what is left.** Silence alone is no evidence: every crash during a cut would be named for a whole lease. Nor are
 addresses, which load balancers hide and change. The network namespace was part of the place at first, and the scenario
 `stampede` then named containers that had stopped during a cut and lost nothing. With every card in it, so was a node whose
-machine had gained one. A clone goes unnamed if its door or owner restarts before the twin calls, since the evidence is in memory.
-Keeping it in the ledger would need a record for each connection that ends, and was not built. Clones that see the same hardware ids,
+machine had gained one. At first a clone went unnamed if its door or owner restarted before the twin called, since the evidence was in memory.
+A record for each connection that ends would be dear. So the roster keeps only the place of a stream's batches, and a connection whose end nobody saw counts as silent.
+That costs 17 bytes for each stream, and names a process that did hang up, if its stream then goes on elsewhere under a new owner. Clones that see the same hardware ids,
 or none, cannot be told apart, and nodes of 0.4.0 give no place.
 
 **The newborn has no fix.** Take two runs that differ only in a node that starts behind a cut. Until the cut heals, the servers receive the
@@ -27,4 +28,4 @@ never changes. So it does in the other too. Waiting longer only lengthens the cu
 tell the runs apart, and the product has none. What can be known is shown: such a node has no grant, so it runs control and would be
 excluded, and when it calls, its rows are stored and listed as late under its name.
 
-**Tests.** `tests/server/test_unknown_nodes.py`. Two are expected to fail: the newborn, and the clone whose server restarts.
+**Tests.** `tests/server/test_unknown_nodes.py`. The newborn's is expected to fail.

@@ -137,8 +137,10 @@ async def test_a_cut_off_clone_that_a_restart_of_its_server_hides_has_its_rows_d
     assert after.late + after.dropped >= before.recorded - before.acknowledged > 50
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No server knows of such a node")
-@pytest.mark.parametrize("kind", ["newborn", "clone"])
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No server knows of such a node")
+
+
+@pytest.mark.parametrize("kind", [pytest.param("newborn", marks=UNKNOWN), "clone"])
 @simulated
 async def test_seals_name_a_node_that_is_cut_off_before_a_server_knows_of_it(kind):
     world, node = await running()
@@ -173,3 +175,19 @@ async def test_a_cache_that_is_cut_off_with_its_first_grant_excludes_its_cluster
         assert [(each.from_us, each.to_us) for each in seal.doubts] == [
             (seal.plan.start_us, seal.plan.end_us)
         ]
+
+
+@pytest.mark.parametrize("server", ["s1", "s2", "s3"])
+@pytest.mark.parametrize("is_cloned", [False, True])
+@simulated
+async def test_whichever_server_is_lost_a_cut_off_node_is_named_only_if_it_has_a_clone(server, is_cloned):
+    world, node = await running(3, blocks=40, missing_after_us=200 * SECOND_US)
+    heal, cut_us = world.network.cut((node.place,), ("s",)), true_us()
+    world.install.machines[server].server.process.kill()
+    if is_cloned:
+        node.clone()
+    await asyncio.sleep(25)
+    assert seals_that_name_nobody(world, cut_us) == []
+    heal()
+    await asyncio.sleep(25)
+    assert (named_until_us(world) or cut_us) - cut_us == pytest.approx(25 * SECOND_US * is_cloned, rel=0.4)

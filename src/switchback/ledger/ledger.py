@@ -170,6 +170,8 @@ class Ledger:
         if not record.courier:
             self._hear(stream)
             self.greeted.pop(batch.stream, None)
+        if record.place:
+            stream.place = record.place
         if batch.seq > progress.next_seq:
             progress.unbroken_from = batch.seq
             until_us = min(max([batch.watermark_us or state.at_us, *(r.last_us for r in runs)]), state.at_us)

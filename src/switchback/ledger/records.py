@@ -51,6 +51,8 @@ class Deliver(_Record, frozen=True, tag=4):
     """For how long its owner had it and would not take it, in worked time."""
     watermark_at_most_us: int | None = None
     """Only if that is before the batch's own."""
+    place: str = ""
+    """Its sender's, if the roster has another for the stream."""
 
 
 class Leave(_Record, frozen=True, tag=5):

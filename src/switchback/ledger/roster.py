@@ -44,6 +44,8 @@ class RosterEntry(msgspec.Struct, array_like=True, gc=False):
     """Where its clones may be. While it has any, a gap may end in the future."""
     reports_deaths: bool = False
     counts_requests: bool = False
+    place: str = ""
+    """Where its batches last came from, so that a new owner can tell if it goes on elsewhere."""
 
     @property
     def takes_questions(self) -> bool:

@@ -140,8 +140,9 @@ class FeedProtocol(asyncio.Protocol):
         self._feeds.open.pop(self, None)
         if self._lines:
             self._feeds.blind_spots.note_hang(self.heard_us)
-        for number in list(self._lines):
+        for number, line in list(self._lines.items()):
             self.end_line(number)
+            line.host.fell_silent(line)  # Its door cannot say that the node hung up.
         self.writer.discard()
 
     def data_received(self, data: bytes) -> None:

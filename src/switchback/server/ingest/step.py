@@ -294,9 +294,10 @@ class StepBuilder:
             sender.note_batch(batch.groups)
             self.delivered += (count := batch.count)
             state = self._ledger.state
-            span_us = (
-                min(batch.watermark_us or 0, state.at_us) - state.roster.streams[hello.stream].watermark_us
-            )
+            entry = state.roster.streams[hello.stream]
+            if hello.place != entry.place:
+                record = replace(record, place=hello.place)
+            span_us = min(batch.watermark_us or 0, state.at_us) - entry.watermark_us
             sender.meter.add(batch, count, len(send.batch), max(0, span_us))
             if batch.watermark_us is not None:
                 values = sum(group.count * (1 + len(group.metrics)) for group in batch.groups)
