@@ -61,7 +61,7 @@ for number in range(100):
 """
 
 
-@pytest.mark.parametrize("work", ['node.peek().arm("eviction")', "node.open_requests.new_word(())"])
+@pytest.mark.parametrize("work", ['node.peek().arm("eviction")', "node.open_requests.new_words(())"])
 def test_a_child_that_is_forked_while_other_threads_serve_does_not_wait_for_them(platform, work):
     program = FORKS.format(work=work)
     result = subprocess.run([PYTHON, "-c", program], capture_output=True, text=True, timeout=300)

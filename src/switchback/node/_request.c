@@ -126,14 +126,15 @@ typedef struct {
     PyObject *clock;
     PyObject *on_count;
     Py_buffer open_requests; /* One word. */
+    Py_buffer freed_requests; /* One word: of those, the ones that the app no longer holds. */
     bool token_noted; /* It only spares a call, so threads may race to set it. */
 } StampSet;
 
 static int pin_init(StampSet *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
-    PyObject *arms, *asked, *token, *writers, *clock, *word, *on_count;
+    PyObject *arms, *asked, *token, *writers, *clock, *word, *freed, *on_count;
     PyTypeObject *dict = &PyDict_Type;
-    if (!PyArg_ParseTuple(args, "O!O!SO!OOO", dict, &arms, dict, &asked, &token, dict, &writers, &clock, &word,
-                          &on_count)) {
+    if (!PyArg_ParseTuple(args, "O!O!SO!OOOO", dict, &arms, dict, &asked, &token, dict, &writers, &clock, &word,
+                          &freed, &on_count)) {
         return -1;
     }
     if (self->arms) {
@@ -141,6 +142,10 @@ static int pin_init(StampSet *self, PyObject *args, PyObject *Py_UNUSED(keywords
         return -1;
     }
     if (!get_word(word, &self->open_requests)) {
+        return -1;
+    }
+    if (!get_word(freed, &self->freed_requests)) {
+        PyBuffer_Release(&self->open_requests);
         return -1;
     }
     self->on_count = Py_NewRef(on_count);
@@ -172,6 +177,7 @@ static void pin_dealloc(StampSet *self) {
     Py_XDECREF(self->clock);
     Py_XDECREF(self->on_count);
     PyBuffer_Release(&self->open_requests);
+    PyBuffer_Release(&self->freed_requests);
     free_object((PyObject *)self);
 }
 
@@ -242,6 +248,9 @@ static int request_traverse(Request *self, visitproc visit, void *arg) {
 
 static void request_dealloc(Request *self) {
     PyObject_GC_UnTrack(self);
+    if (self->counted && !self->ended) {
+        __atomic_fetch_add((int64_t *)self->pin->freed_requests.buf, 1, __ATOMIC_RELAXED);
+    }
     Py_DECREF(self->pin);
     free_object((PyObject *)self);
 }

@@ -52,10 +52,14 @@ class StampSetBase:
         writers: dict[tuple[str, ...], tuple[Appender, bytes]],
         clock: _Clock,
         open_requests: memoryview,
+        freed_requests: memoryview,
         on_count: Callable[[], None] | None,
         /,
     ) -> None:
-        """Requests count in `open_requests` until they end. `begin`, `peek` and `discard` call `on_count`."""
+        """Requests count in `open_requests` until they end. `begin`, `peek` and `discard` call `on_count`.
+
+        One that is freed before it ends counts in `freed_requests` as well.
+        """
 
     @property
     def on_count(self) -> Callable[[], None] | None: ...

@@ -9,7 +9,6 @@ import contextlib
 import copy
 import mmap
 import sys
-from array import array
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -18,7 +17,7 @@ import msgspec
 from switchback.clock import MONOTONIC_CLOCK_ID, Clock, SystemClock
 from switchback.errors import FormatError
 from switchback.node._request import Request, RequestSourceBase, StampSetBase
-from switchback.node.open_requests import OpenRequests
+from switchback.node.open_requests import OpenRequests, Words
 from switchback.node.spool.page import Shape
 from switchback.node.spool.recorder import RowSink
 from switchback.node.stamper import Decision, Settings
@@ -72,13 +71,11 @@ class StampSet(StampSetBase):
         self.asked: dict[str, str] = like.asked if like else {}
         """Requests add each name that they are asked for, with its arm. An unknown one has control."""
         if like:
-            self.open_requests: memoryview = like.open_requests
+            self.open_requests: Words = like.open_requests
         else:
-            self.open_requests = (
-                source.open_requests.new_word(stamps) if source else memoryview(array("q", [0]))
-            )
+            self.open_requests = (source.open_requests if source else OpenRequests()).new_words(stamps)
         token = msgspec.msgpack.encode(stamps)
-        super().__init__(self.arms, self.asked, token, {}, clock, self.open_requests, on_count)
+        super().__init__(self.arms, self.asked, token, {}, clock, *self.open_requests, on_count)
         self.stamps = stamps
         self.settings = settings
         self.nested = any(

@@ -1,0 +1,15 @@
+# A process that hung at its first request was in no count
+
+**Found by** a model reader of the manual.
+
+**Cause.** A node counted its requests only from its first `record`, since one that only hands out arms never records.
+
+**Fix.** Such a node lets go of its requests, and a hung one holds on to them. So C counts the requests that are freed before they end. Once a node has held one for a whole turn,
+it reports those that it holds. Counting every `begin` from the start would make an app on existing metrics leave all its requests unrecorded.
+
+It is seen up to two turns late, by when its block may have sealed. A child on its parent's stream has no thread to look, so it counts only once one of the family has recorded.
+
+**Still open:** the requests that a killed process began after its last batch. Its death counts instead. The words could be in the spool, but a forked child would then share them with its parent,
+so each `begin` and `record` would need an atomic operation, and no word could be used again while any child might hold it. That was not built.
+
+**Tests.** `tests/node/test_uncounted_hangs.py`, where the killed process's is expected to fail.
