@@ -18,7 +18,7 @@ PAUSE_S = 0.3
 
 class ListeningNode:
     cluster = "a"
-    signing_keys = ()
+    signing_keys = caller_keys = ()
     config = SimpleNamespace(node_token="secret")
 
     def __init__(self, write=None):
