@@ -26,3 +26,11 @@ def test_a_flag_that_is_not_found_applies_nothing(platform, key):
         assert node.wait_ready(90)
         SwitchbackProvider(node).resolve_string_details(key, "control")
     assert is_applied(platform) == (key == "eviction")
+
+
+@pytest.mark.parametrize(
+    "ask", ["node.begin().settings('eviction')", "handed.arm('eviction')", "handed.stamps"]
+)
+def test_the_ask_of_a_child_that_serves_one_job_counts(platform, ask):
+    run(PATIENT + f"handed = node.begin()\nif not os.fork(): {ask}; os._exit(0)\nos.wait()")
+    assert is_applied(platform)

@@ -20,7 +20,7 @@
 #define STACK_WORDS 128 /* A longer row is built on the heap. */
 
 static PyObject *control, *stamps_name, *settings_name, *merged_name, *labelled_name, *slowly_name, *overruling_name;
-static PyObject *note_token_name;
+static PyObject *note_token_name, *note_asked_name;
 static PyTypeObject *appender_type, *pin_type, *request_type, *source_type;
 
 #ifdef Py_GIL_DISABLED
@@ -220,6 +220,12 @@ static bool tell_count(StampSet *pin) {
     return result != NULL;
 }
 
+static bool tell_asked(StampSet *pin) {
+    PyObject *result = PyObject_CallMethodObjArgs((PyObject *)pin, note_asked_name, NULL);
+    Py_XDECREF(result);
+    return result != NULL;
+}
+
 /* Request */
 
 typedef struct {
@@ -286,7 +292,7 @@ static PyObject *pinned_arm(Request *self, PyObject *const *args, Py_ssize_t pos
     if (!arm && !PyErr_Occurred()) {
         arm = get_item(pin->arms, args[0]);
         bool kept = arm || (!PyErr_Occurred() && PyUnicode_CheckExact(args[0]) && PyDict_Size(pin->asked) < MAX_ARMS);
-        if (kept && PyDict_SetItem(pin->asked, args[0], arm ? arm : control) < 0) {
+        if (kept && (PyDict_SetItem(pin->asked, args[0], arm ? arm : control) < 0 || !tell_asked(pin))) {
             Py_CLEAR(arm);
         }
     }
@@ -453,11 +459,12 @@ static PyObject *request_discard(Request *self, PyObject *Py_UNUSED(nothing)) {
 }
 
 static PyObject *request_stamps(Request *self, void *Py_UNUSED(closure)) {
-    PyObject *pin = Py_NewRef((PyObject *)self->pin);
+    StampSet *pin = (StampSet *)Py_NewRef((PyObject *)self->pin);
     /* The stamps give away every arm. */
-    bool noted = PyDict_Merge(((StampSet *)pin)->asked, ((StampSet *)pin)->arms, 0) == 0;
-    PyObject *stamps = noted ? PyObject_GetAttr(pin, stamps_name) : NULL;
-    Py_DECREF(pin);
+    Py_ssize_t before = PyDict_Size(pin->asked);
+    bool noted = PyDict_Merge(pin->asked, pin->arms, 0) == 0 && (PyDict_Size(pin->asked) == before || tell_asked(pin));
+    PyObject *stamps = noted ? PyObject_GetAttr((PyObject *)pin, stamps_name) : NULL;
+    Py_DECREF((PyObject *)pin);
     return stamps;
 }
 
@@ -676,6 +683,7 @@ PyMODINIT_FUNC PyInit__request(void) {
         !(stamps_name = PyUnicode_InternFromString("stamps")) ||
         !(settings_name = PyUnicode_InternFromString("settings_of")) ||
         !(note_token_name = PyUnicode_InternFromString("note_token")) ||
+        !(note_asked_name = PyUnicode_InternFromString("note_asked")) ||
         !(merged_name = PyUnicode_InternFromString("merged")) ||
         !(labelled_name = PyUnicode_InternFromString("labelled")) ||
         !(overruling_name = PyUnicode_InternFromString("overruling")) ||

@@ -68,6 +68,11 @@ class Child:
     def is_used(self) -> bool:
         return bool(self.recorded) or self._seat is not None
 
+    @property
+    def is_orphan(self) -> bool:
+        """Its parent has closed, died or stalled."""
+        return self._clock.monotonic_us() >= self.board.trusted_until_us
+
     def note_own_stream(self) -> None:
         """From now on, whoever finds that one's spool tells of this process's death."""
         with self._lock:
@@ -132,13 +137,8 @@ class Child:
             self._own_recorder()
         grant_state = self.board.read() or self.board.read()
         decisions, until_us = decide(grant_state or GrantState(), now_us)
-        self._note_asked()
         pin = self._pin = self._pin.under(decisions)
         return min(until_us, trusted_until_us, now_us + REREAD_US if grant_state else now_us) * 1000, pin
-
-    def _note_asked(self) -> None:
-        for name in self._pin.asked.copy().keys() & self._pin.settings.keys():
-            self.board.note_asked(name)
 
     def append(self, shape: Shape, row: bytes) -> Writer | None:
         with self._lock:
@@ -159,12 +159,11 @@ class Child:
 
     def _store(self, shape: Shape, row: bytes) -> bool:
         board, unanswered = self.board, self._unanswered
-        self._note_asked()
         if self._open_requests.has_uncounted:
             board.has_uncounted = 1
         earliest, board.is_measuring = board.next_cut - 1, 1
         greedy = unanswered and unanswered[-1][0] == earliest and unanswered[-1][2] >= MAX_ROWS_A_CUT
-        if greedy or self._clock.monotonic_us() >= board.trusted_until_us:
+        if greedy or self.is_orphan:
             return False
         if not self._write(row, shape):
             return False

@@ -9,7 +9,7 @@ import contextlib
 import copy
 import mmap
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import msgspec
@@ -118,6 +118,11 @@ class StampSet(StampSetBase):
         if self.source:
             self.source.note_token()
 
+    def note_asked(self) -> None:
+        """`asked` has grown."""
+        if self.source:
+            self.source.note_asked(self.asked.copy().keys() & self.settings.keys())
+
     def note_non_number(self, metric: str) -> None:
         if len(self.recorder.non_numbers) < MAX_CACHED:
             self.recorder.non_numbers.add(metric)
@@ -201,6 +206,9 @@ class RequestSource(RequestSourceBase):
     def note_token(self) -> None:
         if not self.has_middleware:
             self._has_read_token[0] = 1
+
+    def note_asked(self, experiments: Iterable[str]) -> None:
+        """A stream finds these in its pin, but a forked child may end before it looks again."""
 
     def sends_tokens(self) -> bool:
         return bool(self._has_read_token[0]) and not self.has_middleware

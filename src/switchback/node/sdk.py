@@ -7,7 +7,7 @@ import inspect
 import logging
 import os
 import time
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from functools import partial
 from typing import Any, Literal, cast
 
@@ -220,6 +220,11 @@ class Node(RequestSource):
             self._running = None
             self._follow(self._first_pin)
 
+    def note_asked(self, experiments: Iterable[str]) -> None:
+        if child := self._child:
+            for name in experiments:
+                child.board.note_asked(name)
+
     def _own_recorder(self) -> RowSink:
         return self._here().stream.recorder
 
@@ -395,7 +400,8 @@ class Node(RequestSource):
             self._running.stream.excuse_from_death(is_due)
 
     def _start_for_exit(self) -> None:
-        running = self._running and self._here()
+        dies_unseen = self._child and self._child.is_used and self._child.is_orphan and is_death()
+        running = (self._running or dies_unseen) and self._here()
         if running and not running.runtime:
             process.nodes.discard(self)
             unsent = running.stream.stats().recorded
