@@ -350,6 +350,10 @@ class Ledger:
         elif report is not None:
             if record.clock_in_doubt:
                 report = msgspec.structs.replace(report, vouches=(), idle=())
+            if report.state and state.format < 6:  # The server that wrote this log knew no such field.
+                report = msgspec.structs.replace(
+                    report, state=msgspec.structs.replace(report.state, returned_as=0)
+                )
             state.targets.take(stream.node, report, (tally.plan for tally in state.tallies), state.at_us)
 
     def _take_node_report(self, record: Deliver, batch: Batch, runs: list[Run], shift_us: int) -> None:
