@@ -6,6 +6,8 @@
 
 **Cause.** A new start was a restart only if it came after the last reading. A federated sample is older than its reading.
 
-**Fix.** It goes by the last page's own times. A page has only one start, so this sees restarts only where it passes on one process.
+The same tester showed that a replica which joined was a death, since the page's latest start stood for all of it.
 
-**Test.** `test_a_restart_between_two_scrapes_of_a_federating_prometheus_is_a_death`.
+**Fix.** Each `instance` on such a page has its own start, which is compared with the last page's.
+
+**Test.** `test_a_restart_between_two_scrapes_of_a_federating_prometheus_is_a_death`, and the one after it.

@@ -29,6 +29,13 @@ def test_nothing_ships_where_nobody_would_have_reported_a_death(deaths):
     assert outcome(sealed[:-2], SHORT) == ("undecided", {"unwatched"})
 
 
+@pytest.mark.parametrize("series", ["", "took"])
+def test_a_verdict_from_existing_metrics_says_which_deaths_they_hide(series):
+    metrics = {name: replace(metric, series=series) for name, metric in SHORT.metrics.items()}
+    found = answer(seals(SHORT), History.begin(replace(SHORT, metrics=metrics)))
+    assert found.verdict == "better" and any("death" in each for each in found.caveats) == bool(series)
+
+
 def test_a_loss_stands_though_nobody_would_have_reported_a_death():
     assert outcome([replace(seal, deaths=None) for seal in seals(SHORT, factor=1.3)], SHORT)[0] == "worse"
 

@@ -6,10 +6,9 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from switchback.agent.series.levels import process_of
 from switchback.agent.series.matching import Matching
 from switchback.agent.series.peers import Peers
-from switchback.agent.series.points import Page
+from switchback.agent.series.points import Page, process_of
 from switchback.agent.series.receiver import Receiver
 from switchback.agent.series.rows import Columns
 from switchback.agent.series.rules import OVERFLOWED, Rules, rules_of
@@ -131,7 +130,7 @@ def _totals(sample: Sample) -> dict[str, _Totals]:
             for rule, *_, factor, is_sure in rules.gauge_uses(series):
                 if not is_sure:
                     columns.invalid[rule.metric] = f"{series.name} {OVERFLOWED}"
-                levels[rule.metric, process_of(series, point)] += point.total * factor * rule.scale
+                levels[rule.metric, process_of(series, point.end_us)] += point.total * factor * rule.scale
         for (metric, _), level in levels.items():
             own.setdefault(metric, []).append((level, 1))
         for metric, runs in own.items():

@@ -25,7 +25,8 @@ from switchback.agent.options import Options
 from switchback.agent.preview import Previewer
 from switchback.agent.series.receiver import LINE_KEPT_S, Receiver, refusal
 from switchback.agent.series.scraper import Scraper
-from switchback.agent.series.source import MAX_SOURCES, Sources
+from switchback.agent.series.source import MAX_SOURCES
+from switchback.agent.series.sources import Sources
 from switchback.agent.shipper import Shipper
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import CLOSE_TIMEOUT_S, AgentStream, link_config_of, open_stream

@@ -31,7 +31,16 @@ POWER_Z = 2.9
 """An effect of this many standard errors has an 80% chance of a verdict at the planned end."""
 LAUNCH_POWER_Z = 2.4
 """The same for the bound on a launch."""
-LIMITS = ("carry_over", "long_holds", "shared", "minutes", "silenced", "silent_holds", "uncounted")
+LIMITS = (
+    "carry_over",
+    "long_holds",
+    "shared",
+    "minutes",
+    "silenced",
+    "silent_holds",
+    "uncounted",
+    "unwatched",
+)
 """These say what they could not rule out. That is a caveat, unless the check went untested or it `bears`."""
 
 

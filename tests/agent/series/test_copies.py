@@ -21,7 +21,7 @@ TIMES_S, FINE_S, ID = (10, 20, 30, 40), 123e-6, {"service.instance.id": "a"}
 
 @pytest.fixture
 def line(monkeypatch, tmp_path):
-    monkeypatch.setattr("switchback.agent.series.source.CLOSE_TIMEOUT_S", 0)
+    monkeypatch.setattr("switchback.agent.series.sources.CLOSE_TIMEOUT_S", 0)
     return Line(monkeypatch, tmp_path)
 
 
@@ -210,3 +210,9 @@ def test_a_port_tells_the_servers_once_it_has_taken_a_delta(port, line, delta):
     port([part(10, "a", delta, NODE | ID)])
     told = {report.state.takes_deltas_for for _, report in line.sent if report and report.state}
     assert told - {""} == ({"p"} if delta else set())
+
+
+def test_a_port_takes_no_more_exporters_than_it_has_descriptors_for(port, monkeypatch):
+    monkeypatch.setattr("switchback.agent.series.receiver.getrlimit", lambda _: (10, 10))
+    count, named = port([part(10, "a", True, NODE | {"service.instance.id": each}) for each in "stu"])
+    assert count == 20 and named

@@ -11,7 +11,7 @@ from switchback.agent.series.census import Likeness, counts_of
 from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.otlp import by_source, parse_export
 from switchback.agent.series.points import TOO_MANY
-from switchback.agent.series.source import Sources
+from switchback.agent.series.sources import Sources
 from tests.agent.rig import Agent
 from tests.agent.series.meters import MS, rules
 from tests.agent.series.targets import text

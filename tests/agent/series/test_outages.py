@@ -12,7 +12,8 @@ from switchback.agent.series import receiver
 from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.points import Reading
 from switchback.agent.series.share import Share
-from switchback.agent.series.source import Source, Sources
+from switchback.agent.series.source import Source
+from switchback.agent.series.sources import Sources
 from switchback.agent.series.twins import Twins
 from switchback.agent.stream import new_spool
 from switchback.clock import Fix, Interval
@@ -157,7 +158,7 @@ def test_a_target_that_outlives_its_agent_is_named_until_it_is_read(line, has_st
 
 def test_deltas_that_are_refused_while_no_server_answers_are_named(line, monkeypatch):
     monkeypatch.setattr(receiver, "_GRANT_WITHIN_S", 0)
-    monkeypatch.setattr("switchback.agent.series.source.CLOSE_TIMEOUT_S", 0)
+    monkeypatch.setattr("switchback.agent.series.sources.CLOSE_TIMEOUT_S", 0)
 
     async def export():
         line.grant(own := line.source(), granted := experiment("e", ONE, 0, 60))
@@ -176,7 +177,7 @@ def test_deltas_that_are_refused_while_no_server_answers_are_named(line, monkeyp
 
 @pytest.mark.parametrize("away_from_s", [None, 22])
 def test_a_port_that_comes_back_names_the_time_in_which_it_took_no_export(line, monkeypatch, away_from_s):
-    monkeypatch.setattr("switchback.agent.series.source.CLOSE_TIMEOUT_S", 0)
+    monkeypatch.setattr("switchback.agent.series.sources.CLOSE_TIMEOUT_S", 0)
 
     async def run():
         line.now_s = 27
@@ -198,7 +199,7 @@ def test_a_first_value_follows_its_declaration_though_the_port_may_have_missed_a
     line, monkeypatch, first_export, exports_s, rule
 ):
     """The series begins at second 14. It has an export at second 25, and may have had one at 15."""
-    monkeypatch.setattr("switchback.agent.series.source.CLOSE_TIMEOUT_S", 0)
+    monkeypatch.setattr("switchback.agent.series.sources.CLOSE_TIMEOUT_S", 0)
     headers = {"Content-Type": "application/json", "User-Agent": "OTel-OTLP-Exporter-Python"}
     posted = make_mocked_request("POST", "/v1/metrics", headers)
     granted = experiment("e", rule, 0, 60)

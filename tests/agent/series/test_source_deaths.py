@@ -181,15 +181,28 @@ def test_an_app_s_own_bare_up_does_not_make_its_page_an_exporter_s():
     assert bench.included("m") == (7, 7) and not bench.named("m")
 
 
-def test_a_restart_between_two_scrapes_of_a_federating_prometheus_is_a_death():
+def federated(starts_at):
+    """Prometheus scrapes every 15 s, and each process serves a request a second."""
     bench = Bench(ratio("m", "asked", "asked"))
     for at_s in range(0, 90, 2):
         sampled_s = at_s - at_s % 15
-        started_s = 31.5 if sampled_s > 30 else -50.5
-        bench.scrape(
-            at_s, f'asked{{instance="a"}} {sampled_s - started_s} {us(sampled_s) // 1000}', started_s
+        lines = (
+            f'{name}{{instance="{each}"}} {value} {us(sampled_s) // 1000}\n'
+            for each, start_s in starts_at(sampled_s).items()
+            for name, value in (("asked", sampled_s - start_s), ("process_start_time_seconds", T + start_s))
         )
-    assert unread(bench.unread) == [(30, 46)]
+        bench.scrape(at_s, "".join(lines))
+    return bench.settle()
+
+
+def test_a_restart_between_two_scrapes_of_a_federating_prometheus_is_a_death():
+    bench = federated(lambda at_s: {"a": 31 if at_s > 30 else -50, "b": -9})
+    assert unread(bench.unread) == [(30, 46)] and bench.stored["m"] == 60 + 75
+
+
+def test_a_process_that_joins_a_federated_page_or_leaves_it_has_not_died():
+    bench = federated(lambda at_s: {"a": -50} | ({"b": 29} if 30 <= at_s <= 45 else {}))
+    assert not bench.unread and bench.stored["m"] == 75 + 15
 
 
 def test_each_process_on_a_federated_page_has_its_own_value_of_a_gauge():

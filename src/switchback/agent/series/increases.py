@@ -31,9 +31,11 @@ from switchback.agent.series.points import (
     Reading,
     Series,
     identity_of,
+    process_of,
 )
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.servers import Down, Servers
+from switchback.agent.series.tracks import Track, outruns_its_past
 from switchback.clock import SECOND_US
 
 MAX_WAIT_US = 900 * SECOND_US
@@ -51,8 +53,6 @@ _CHECKED_EVERY = 8
 """Or every `MEMORY` readings, if the start of a process is given finely enough to tell workers apart."""
 _IDLE = 3
 """A series that has not moved in so many readings, and then goes away, has only expired."""
-_FASTER = 3
-"""Times its mean pace since it began."""
 _REGROWN = 2
 """A new process may have so small a count again by its first reading."""
 _DELTAS_KEPT = 5
@@ -76,55 +76,6 @@ class Standing(NamedTuple):
     fell_lately: bool = False
 
 
-class _Track(msgspec.Struct, gc=False):
-    series: Series
-    last: Point
-    from_us: int
-    """Whatever is settled next happened after this."""
-    base: Point | None = None
-    """Its value then. None if that is unknown, and `why` says why."""
-    why: str = LATE
-    grown: Point | None = None
-    """From `base` to `last`."""
-    is_first: bool = False
-    """`base` is the 0 at which it began."""
-    is_undated: bool = False
-    low_us: int = 0
-    high_us: int = 0
-    end_us: int = 0
-    latest_end_us: int = 0
-    heard_us: int = 0
-    """When it last had a new sample."""
-    gap_us: int = 0
-    moved: bool = False
-    """Between its last two readings."""
-    moved_in: int = -MEMORY
-    most: float = 0.0
-    """Its largest increase so far."""
-    seen: int = 0
-    absent: bool = False
-    newest_start_us: int = 0
-    falls: int = 0
-    fell: int = 0
-    fell_between: tuple[float, float] = (0.0, 0.0)
-    all_falls: int = 0
-    late_in: int = -MEMORY
-    """When it was first seen, if that was with a count of unknown age."""
-    came_back: bool = False
-    """After a fall, it leapt to where it had been."""
-
-    def count_from_zero(self, point: Point, from_us: int, is_undated: bool = False) -> None:
-        self.base, self.grown, self.last = Point(0.0, None if point.buckets is None else {}), point, point
-        self.from_us, self.is_first, self.is_undated = from_us, bool(point), is_undated
-
-
-def _outruns_its_past(track: _Track) -> bool:
-    if not (track.base and track.grown):
-        return False
-    took_us, age_us = track.last.end_us - track.base.end_us, track.base.end_us - track.base.start_us
-    return track.grown.count * age_us > _FASTER * track.base.count * took_us
-
-
 class Increases:
     """`see` each reading, and `settle` when a set of them is complete."""
 
@@ -143,7 +94,7 @@ class Increases:
         self.may_be_mixed = False
         """The latest settled exports have no instance id, and may be of workers that share a series."""
         self._listed_us = listed_us
-        self._tracks: dict[Hashable, _Track] = {}
+        self._tracks: dict[Hashable, Track] = {}
         """An export's by their start too, since a process and the next may overlap."""
         self._latest_starts_us: dict[Hashable, int] = {}
         self._fallen: set[Hashable] = set()
@@ -242,7 +193,7 @@ class Increases:
             identity = identity_of(series)
             key = series if whole else (identity, point.start_us)
             if (track := tracks.get(key)) is None:
-                track = tracks[key] = _Track(series, point, self._unseen_from_us(point, reading))
+                track = tracks[key] = Track(series, point, self._unseen_from_us(point, reading))
                 if not self._begin(track, point, reading, was_lacking=True) and point:
                     track.late_in = self._round
                 latest_us = self._latest_starts_us.get(identity, 0)
@@ -296,7 +247,7 @@ class Increases:
                     track.from_us = min(track.from_us, self._checked_us or track.from_us)
                 kept_count = kept_count or bool(track.base and track.base.count > _REGROWN)
                 if is_unnamed_export and (track.falls or round_ - track.late_in <= _SOON):
-                    self.may_be_mixed |= _outruns_its_past(track)
+                    self.may_be_mixed |= outruns_its_past(track)
                 self._settle(track)
             if track.absent:
                 gone.append(key)
@@ -331,7 +282,7 @@ class Increases:
         self._round, self._reading, self._increases, self._doubts = round_ + 1, None, [], []
         return increases, doubts
 
-    def _settle(self, track: _Track) -> None:
+    def _settle(self, track: Track) -> None:
         series, track.moved = track.series, False
         if track.base is not None:
             if track.grown:
@@ -358,7 +309,7 @@ class Increases:
             self._doubts.append(Doubt(series, from_us, to_us, BASELINE, point.count, first=point))
         self._increases.append(increase)
 
-    def _await(self, track: _Track, reading: Reading) -> None:
+    def _await(self, track: Track, reading: Reading) -> None:
         """Blocks wait for the next sample of a series that has its own times, until it is overdue."""
         if reading.high_us - track.heard_us < max(self._longest_us, min(3 * track.gap_us, MAX_WAIT_US)):
             self.complete_us = min(self.complete_us, track.low_us)
@@ -366,7 +317,7 @@ class Increases:
             died = self._latest_starts_us.get(identity_of(track.series), 0) > track.last.start_us
             self._miss(track, track.high_us + (track.gap_us or self._longest_us), died)
 
-    def _miss(self, track: _Track, to_us: int, died: bool = False) -> None:
+    def _miss(self, track: Track, to_us: int, died: bool = False) -> None:
         if not track.absent and (track.grown or died or track.seen - track.moved_in < _IDLE):
             why = RESTARTED if died else HIDDEN
             self._doubts.append(Doubt(track.series, track.from_us, to_us, why, died=died))
@@ -382,6 +333,8 @@ class Increases:
     def _change(self, reading: Reading, restarted: bool) -> None:
         """Another process has answered: a new one, or else one that lived beside the last."""
         for key, track in self._tracks.items():
+            if self.lives.restarted and process_of(track.series, track.end_us) not in self.lives.restarted:
+                continue
             if restarted:
                 self._doubts.append(Doubt(track.series, track.from_us, reading.high_us, RESTARTED, died=True))
                 track.base, track.why, track.falls, track.last = None, RESTARTED, 0, Point()
@@ -405,7 +358,7 @@ class Increases:
         born_us = started_us and started_us + reading.shifts_us[0] - CLOCK_SLACK_US * reading.whole
         return min(max(self.uncounted_from_us, born_us or self._listed_us), reading.span_of(point)[0])
 
-    def _begin(self, track: _Track, point: Point, reading: Reading, was_lacking: bool = False) -> bool:
+    def _begin(self, track: Track, point: Point, reading: Reading, was_lacking: bool = False) -> bool:
         """Count it from 0, if it began lately, and nobody can have counted it yet."""
         if was_lacking and self.read_us and self._was_absent(track.series, point, reading):
             track.count_from_zero(point, self.read_us, is_undated=True)
@@ -447,7 +400,7 @@ class Increases:
             and self._round > max(self._unclear_in + 1, self._changed_in)
         )
 
-    def _follow(self, key: Hashable, track: _Track, point: Point, reading: Reading) -> None:
+    def _follow(self, key: Hashable, track: Track, point: Point, reading: Reading) -> None:
         last = track.last
         if track.base is None and track.absent and (track.why == RESTARTED or not last):
             track.last = point
@@ -479,17 +432,17 @@ class Increases:
         self._fall(key, track, point.count, last.count)
         track.last = point
 
-    def _is_out_of_turn(self, track: _Track, point: Point) -> bool:
+    def _is_out_of_turn(self, track: Track, point: Point) -> bool:
         """Its time has gone back, or it has jumped to where it fell from, as if another process answered."""
         low, high = track.fell_between
         jumped = bool(track.falls) and low < high <= point.count and 2 * track.last.count < low + high
         jumped = jumped and point.count - track.last.count > _REGROWN
         return jumped or 0 < point.end_us <= track.latest_end_us
 
-    def _has_just_fallen(self, track: _Track) -> bool:
+    def _has_just_fallen(self, track: Track) -> bool:
         return bool(track.falls) and self._round - track.fell <= _SOON
 
-    def _fall(self, key: Hashable, track: _Track, to: float, start: float) -> None:
+    def _fall(self, key: Hashable, track: Track, to: float, start: float) -> None:
         if track.falls < _FALLS and not (self._has_just_fallen(track) or track.came_back):
             track.falls = 0
         self._probe_if(track.falls < _FALLS)

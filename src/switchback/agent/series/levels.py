@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from switchback.agent.series.intervals import DOWN, Doubt
-from switchback.agent.series.points import MAX_SERIES, Page, Point, Reading, Series, identity_of
+from switchback.agent.series.points import MAX_SERIES, Page, Reading, Series, identity_of, process_of
 from switchback.agent.series.rules import OVERFLOWED, Rules
 from switchback.agent.series.servers import Down
 from switchback.clock import SECOND_US
@@ -47,11 +47,6 @@ class Level(NamedTuple):
     """All its samples were taken in the blocks that it lies in."""
     reach_us: int
     """None of them was taken further from it than this."""
-
-
-def process_of(series: Series, point: Point) -> str:
-    """A page that passes on others' samples, as `/federate` does, gives each a time and `instance`."""
-    return dict(series.labels).get("instance", "") if point.end_us and not series.shared else ""
 
 
 @dataclass
@@ -130,7 +125,7 @@ class Levels:
                 if self._cut_from_us and point.total and key not in self._samples:
                     self._unsaid.setdefault(key, (series, self._cut_from_us, MAY_BE_CUT))
                 if (samples := self._samples.get(key)) is None:
-                    samples = self._samples[key] = _Samples(series, process_of(series, point))
+                    samples = self._samples[key] = _Samples(series, process_of(series, point.end_us))
                 time_us, high_us = reading.span_of(point)
                 later_us = time_us - samples.times_us[-1] if samples.times_us else math.inf
                 if series.instrument not in samples.instruments and abs(later_us) <= _COLLECTION_US:

@@ -18,8 +18,9 @@ class Lives:
         self.was_refused = False
         """Nothing listened at its address, so whatever answers next may be a new process."""
         self._started_us = self._newest_start_us = 0
-        self._sampled_us = 0
-        """When the last page's samples were taken, which for a federated one is before it was read."""
+        self.restarted: set[str] = set()
+        """Of the instances on the latest page, if that passes on other processes' samples."""
+        self._starts_us: dict[str, int] = {}
         self._servers: deque[str] = deque(maxlen=MEMORY)
 
     def see(self, reading: Reading, read_us: int) -> Change | None:
@@ -27,17 +28,20 @@ class Lives:
         started_us, server, servers = reading.page.started_us, reading.page.server, self._servers
         self.is_anonymous = reading.whole and reading.page.is_anonymous
         change: Change | None = None
-        if started_us and self._started_us and not is_same_start(started_us, self._started_us):
+        before_us, self._starts_us = self._starts_us, reading.page.starts_us
+        both = before_us.keys() & self._starts_us.keys()
+        self.restarted = {each for each in both if not is_same_start(before_us[each], self._starts_us[each])}
+        if self._starts_us:
+            change = "restarted" if self.restarted else None
+        elif started_us and self._started_us and not is_same_start(started_us, self._started_us):
             born_us = started_us + reading.shifts_us[1] + CLOCK_SLACK_US
-            seen_us = min(read_us, self._sampled_us or read_us)
-            change = "restarted" if started_us > self._newest_start_us and born_us >= seen_us else "returned"
+            change = "restarted" if started_us > self._newest_start_us and born_us >= read_us else "returned"
         elif server and servers and server != servers[-1]:
             change = "returned" if server in servers else "restarted"
         elif self.was_refused and self.is_anonymous:
             change = "restarted"
         self._started_us, self._newest_start_us = started_us, max(self._newest_start_us, started_us)
-        self.was_refused, sampled = False, reading.page.points or reading.page.levels
-        self._sampled_us = reading.span_of(sampled[0][1])[0] if sampled else 0
+        self.was_refused = False
         if server and not (servers and server == servers[-1]):
             servers.append(server)
         return change

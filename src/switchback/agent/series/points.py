@@ -124,6 +124,11 @@ class Point(msgspec.Struct, gc=False):
         return Point(self.total - old.total, {bucket: count for bucket, count in left.items() if count})
 
 
+def process_of(series: Series, time_us: int) -> str:
+    """A page that passes on others' samples, as `/federate` does, gives each a time and an `instance`."""
+    return dict(series.labels).get("instance", "") if time_us and not series.shared else ""
+
+
 @dataclass
 class Page:
     """What a source said at once, of the metrics that are wanted."""
@@ -142,6 +147,8 @@ class Page:
     """By wanted name, how far off the spelling is of each metric of deltas that answers to it."""
     started_us: int = 0
     """When the process began, by its own clock, if it says."""
+    starts_us: dict[str, int] = field(default_factory=dict)
+    """The same for each process whose samples it passes on. See `process_of`."""
     server: str = ""
     """What names this run of the server behind an exporter, if it says."""
     ups: dict[Series, bool] = field(default_factory=dict)

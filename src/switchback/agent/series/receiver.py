@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
+from resource import RLIMIT_NOFILE, getrlimit
 from weakref import WeakKeyDictionary
 
 from aiohttp import web
@@ -21,7 +22,8 @@ from switchback.agent.series.otlp import Export, Resource, by_source, exports_of
 from switchback.agent.series.points import Line, Page, Reading
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.skew import Skew, latest_us
-from switchback.agent.series.source import MAX_SOURCES, Source, Sources, warn_once
+from switchback.agent.series.source import MAX_SOURCES, Source, warn_once
+from switchback.agent.series.sources import Sources
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import InputError, UnavailableError
@@ -45,6 +47,8 @@ SECOND_AGENT = (
 _GRANT_WITHIN_S, _VOUCHED_EVERY_S = 5.0, 0.25
 _PROTOBUF, _JSON = "application/x-protobuf", "application/json"
 _SAMPLED = 8
+_DESCRIPTORS = 5
+"""For each exporter. An agent that runs out of them must stop."""
 _JSON_COST = 8
 """A byte of it takes about as long to parse as so many of protobuf."""
 _YIELD_EVERY_US = SECOND_US // 20
@@ -342,8 +346,9 @@ class Receiver:
     def _open(self, name: str, service: str) -> _Exporter:
         if not self._tasks or self._stopping.is_set():
             raise UnavailableError("The agent is stopping.")
-        if len(self._exporters) >= MAX_SOURCES:
-            warn_once(limit := f"The agent has its limit of {MAX_SOURCES:,} sources.")
+        most = min(MAX_SOURCES, getrlimit(RLIMIT_NOFILE)[0] // _DESCRIPTORS)
+        if len(self._exporters) >= most:
+            warn_once(limit := f"The agent has its limit of {most:,} sources.")
             raise _FullError(limit)
         peers_us = self._gaps_us.setdefault(service, deque(maxlen=4 * REMEMBERED))
         cadence = self._quiet.pop(name, None) or Cadence(peers_us)

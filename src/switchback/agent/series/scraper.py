@@ -18,7 +18,8 @@ from switchback.agent.series.machine import here, is_local
 from switchback.agent.series.points import Page, Reading
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.share import Share
-from switchback.agent.series.source import NOT_OWNER, Ending, Source, Sources
+from switchback.agent.series.source import NOT_OWNER, Ending, Source
+from switchback.agent.series.sources import Sources
 from switchback.agent.series.stamps import blocks_at
 from switchback.agent.series.turnover import Turnover
 from switchback.agent.series.twins import Place, Twins

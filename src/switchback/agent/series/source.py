@@ -8,30 +8,27 @@ import asyncio
 import contextlib
 import logging
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache, partial, reduce
-from pathlib import Path
-from typing import Literal, TypeVar
+from typing import TYPE_CHECKING, Literal
 
 from switchback.agent.series.meter import Meter, Part, Settled
 from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import MEMORY, Reading
 from switchback.agent.series.rules import UNLISTED, Rules
-from switchback.agent.series.stamps import Past, Stamps, blocks_at
+from switchback.agent.series.stamps import Stamps, blocks_at
 from switchback.agent.series.unscheduled import scheduled_until_us, unscheduled
-from switchback.agent.stream import CLOSE_TIMEOUT_S, AgentStream, new_spool
+from switchback.agent.stream import AgentStream
 from switchback.agent.targets.observer import Observations
 from switchback.clock import SECOND_US, drift_us
 from switchback.errors import UnavailableError
-from switchback.node.link.config import LinkConfig
-from switchback.node.spool.orphans import new_folder
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US
 from switchback.spans import Span, Spans, minus, union
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.batch import Rows
-from switchback.wire.limits import MAX_GROUPS, MAX_METRICS, new_stream_id
-from switchback.wire.messages import ExperimentGrant, Grant, Role
+from switchback.wire.limits import MAX_GROUPS, MAX_METRICS
+from switchback.wire.messages import ExperimentGrant, Grant
 from switchback.wire.series import (
     MAX_PROBLEM_CHARACTERS,
     MAX_PROBLEMS,
@@ -43,6 +40,9 @@ from switchback.wire.series import (
 )
 from switchback.wire.vouch import CacheReport
 
+if TYPE_CHECKING:
+    from switchback.agent.series.sources import Sources
+
 MAX_SOURCES = 1000
 """For one agent."""
 NOT_OWNER = "Another agent owns it, or its server. This one will take over when that one stops."
@@ -51,9 +51,6 @@ Ending = Literal["complete", "uncertain", "unread", "handed_over"]
 
 _NO_ROWS = Part([], 0, 0)
 _ANSWERED_WITHIN_US = SECOND_US
-_LARGE_BYTES, _MANY_SERIES = 512 << 10, 3000
-
-Result = TypeVar("Result")
 
 log = logging.getLogger("switchback")
 
@@ -460,51 +457,3 @@ class Source(AgentStream):
             self._unsent.append((part.rows, report, self._sent_us))
         if self._holds_a_block and asks:
             self.link.renew()
-
-
-class Sources:
-    """An agent's open sources, and what they share."""
-
-    def __init__(self, link_config: LinkConfig, spools: Path, agent: str) -> None:
-        self.link_config, self.agent = link_config, agent
-        self.open: set[Source] = set()
-        self.past = Past()
-        self.peers = Peers()
-        self._spools = spools
-        self._turn, self._large_turn = asyncio.Lock(), asyncio.Lock()
-
-    @contextlib.asynccontextmanager
-    async def turn(self) -> AsyncIterator[None]:
-        """For work on a reading. However many arrive at once, the cache is polled between any two."""
-        async with self._turn:
-            await asyncio.sleep(0)
-            yield
-
-    async def parsed(self, size_bytes: int, parse: Callable[[], Result]) -> Result:
-        if size_bytes >= _LARGE_BYTES:
-            return await self._in_thread(parse)
-        async with self.turn():
-            return parse()
-
-    async def metered(self, series: int, work: Callable[[], Result]) -> Result:
-        return await self._in_thread(work) if series >= _MANY_SERIES else work()
-
-    async def _in_thread(self, work: Callable[[], Result]) -> Result:
-        """For one large source at a time, while the others and the cache are still served."""
-        async with self._large_turn:
-            return await asyncio.to_thread(work)
-
-    @contextlib.asynccontextmanager
-    async def opened(
-        self, name: str, role: Role = "source", *, first_shard: bool = False
-    ) -> AsyncIterator[Source]:
-        stream = new_stream_id(first_shard=first_shard)
-        spool = new_spool(self.link_config, new_folder(self._spools, stream), stream, name, role)
-        source = Source(self, spool)
-        sending = asyncio.create_task(source.link.run())
-        self.open.add(source)
-        try:
-            yield source
-        finally:
-            self.open.remove(source)
-            await source.close(sending, CLOSE_TIMEOUT_S)

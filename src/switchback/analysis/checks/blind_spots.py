@@ -21,7 +21,8 @@ _NAMED = 3
 
 def blind_spots(measure: Measure) -> list[Check]:
     """For a verdict that would ship. No other needs them."""
-    return list(filter(None, (_check_unwatched(measure.table), _check_uncounted(measure))))
+    unwatched = _check_unwatched(measure.table) or _check_sources(measure.table)
+    return list(filter(None, (unwatched, _check_uncounted(measure))))
 
 
 def unwatched_blocks(table: Table) -> str:
@@ -53,6 +54,17 @@ def _check_unwatched(table: Table) -> Check | None:
         'Give each caller of /v1/record a "client" name. If they all have one, upgrade the nodes and agents.'
     )
     return Check("unwatched", table.doubt, f"Nobody would have seen a crash in {where}. {finding}", step)
+
+
+def _check_sources(table: Table) -> Check | None:
+    """Their deaths are inferred, and some have the bytes of a healthy service."""
+    if not any(each.metric.series for each in table.series.values()):
+        return None
+    finding = (
+        "Existing metrics do not show every death, such as that of a worker behind a shared page, or of an "
+        "app whose SDK shuts down as it crashes."
+    )
+    return Check("unwatched", "passed", finding)
 
 
 def _check_uncounted(measure: Measure) -> Check | None:
