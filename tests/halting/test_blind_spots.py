@@ -28,8 +28,8 @@ def look(suspender, history, totals, second, passed_s):
     reading = np.array([[each.read(totals, passed_s) for each in suspender.signals]], float).transpose(
         2, 0, 1
     )
-    scatter = np.array([[each.scatter(totals) for each in suspender.signals]], float)
-    return suspender.look(history, reading, T0 + second * S, scatter=scatter)
+    squares = np.array([[each.squares(totals) for each in suspender.signals]], float)
+    return suspender.look(history, reading, T0 + second * S, squares=squares)
 
 
 def suspension(metric, draw, stray=None, restart_s=None, seed=0, before=None, **changes):
@@ -324,3 +324,36 @@ def test_rare_timeouts_suspend_unless_control_has_them_too(monkeypatch):
     monkeypatch.setattr(f"{__name__}.BLOCK_S", 400)
     assert all(suspension(Metric("lower"), spikes(0, 0.0007), seed=seed) for seed in range(10))
     assert not any(suspension(Metric("lower"), spikes(0.001, 0.001), seed=seed) for seed in range(10))
+
+
+@pytest.mark.parametrize("busiest", [7, 200])
+@pytest.mark.parametrize(
+    ("limit", "well", "harmed"), [(None, 0.95, 0.7), (0.9, 0.95, 0.85), (0.99, 0.999, 0.95)]
+)
+def test_rows_of_unequal_size_hide_no_harm_to_their_ratio(busiest, limit, well, harmed):
+    def after_s(loads):
+        def draw(random, treated):
+            lookups = (5000 * np.array(loads) * random.uniform(0.97, 1.03, len(loads))).round()
+            return {"hits": (lookups * (harmed if treated else well)).round(), "lookups": lookups}
+
+        return suspension(Metric("higher", ratio=("hits", "lookups"), halt_below=limit), draw)[0]
+
+    assert after_s([busiest, *[1] * 19]) == after_s([1] * 20)
+
+
+def test_a_few_sources_of_unequal_size_are_no_lumps():
+    def found(sizes):
+        return suspension(
+            Metric("higher", halt_below=2250), lambda _, on: np.tile(sizes, 2) * (0.8101 if on else 1.0101)
+        )
+
+    assert found([7000, 1000, 1000, 1000])[0] == found([2500] * 4)[0]
+
+
+@pytest.mark.parametrize(("limit", "within_s"), [(None, 35), (50, 20)])
+def test_a_few_timeouts_from_the_first_moment_are_no_lumps(limit, within_s):
+    def draw(random, _):
+        return np.where(np.arange(1000) % 500, random.normal(20, 2, 1000), 30_000)
+
+    before = [Minute(6000, {"x": Total(6000, [120_000.5])})]
+    assert suspension(Metric("lower", halt_above=limit), draw, before=before)[0] <= within_s

@@ -26,7 +26,7 @@ async def new_nodes(serve, clusters="a", **changes):
 
 
 @pytest.mark.parametrize("times", [3, 50])
-@pytest.mark.parametrize("requests", [2, 100])
+@pytest.mark.parametrize("requests", [1, 2, 100])
 @pytest.mark.parametrize("moves_at_s", [None, 60, 120])
 async def test_harm_in_the_first_block_is_suspended_though_nothing_usual_is_known(
     times, requests, moves_at_s
@@ -125,3 +125,29 @@ async def test_a_treatment_whose_values_have_been_mended_is_tried_again(monkeypa
     assert suspensions(rig)[-1].until_us is None
     await rig.run_until(2200)
     assert all(one.until_us for one in suspensions(rig))
+
+
+async def test_the_next_watch_knows_that_a_metric_has_had_no_values_on_control():
+    rig = await with_a_guardrail(lambda at, _: at < 150, first="CTT", block_us=120 * S)
+    await rig.run_until(255)
+    rig.move_watch()
+    await rig.run_until(400)
+    assert not suspensions(rig)
+
+
+async def test_a_cluster_that_never_has_a_value_is_not_judged_by_those_that_do():
+    rig = Rig(lambda _, cluster, __: {"m": (100, 20.5), "disk": (100, 5.5 if cluster == "b" else None)}, "ab")
+    await rig.catalog.create(
+        plan("x", 0, {"m": PLAIN, "disk": PLAIN}, "ab", coin="matched", block_us=120 * S)
+    )
+    await rig.run_until(240)
+    assert not suspensions(rig)
+
+
+async def test_a_quick_minute_on_control_does_not_make_a_slight_cost_twice_as_bad():
+    def serve(second, _):
+        return {"m": (100, 20.55 * (0.55 if 115 < second < 175 else 1.25 if second >= 185 else 1))}
+
+    rig = await new_nodes(serve, first="TCTC", block_us=90 * S)
+    await rig.run_until(300)
+    assert not suspensions(rig)

@@ -12,7 +12,7 @@ import numpy as np
 
 from switchback.analysis.halting.cells import Cells
 from switchback.analysis.halting.signals import Flags, Floats, Signal, over
-from switchback.analysis.halting.strays import LEAST_ODD, MOST_STRAYS, Lumps, OddLooks
+from switchback.analysis.halting.strays import LEAST_ODD, MOST_EVENTS, MOST_STRAYS, Lumps, OddLooks
 from switchback.analysis.halting.tally import ALIKE
 from switchback.analysis.halting.traffic import Traffic
 
@@ -31,14 +31,10 @@ ERRATIC_FACTOR = 20
 """Where such looks are common, one on the good side counts for up to this many times as much."""
 PLAIN_EVENTS = 12
 """However noisy its metric seems, a look that is twice as bad as its limit is worth this many failures."""
-MOST_EVENTS = 10
-"""However few requests a look has, it may be this many failures from usual, and be learned whole."""
 MOST_INFINITE = 0.5
 """The bar for treatment's share of infinite values, while nothing usual is known."""
 DOUBTED_S, BETTER_S = 1800, 30
 """In its first half hour, control sets what is usual if it is twice as good for this long."""
-LEARNING_S = 120
-"""On control, where only treatment had been seen. In this time it need only be better."""
 
 
 class Bars:
@@ -70,10 +66,10 @@ class Bars:
         """By signal: its bar stands half as far out, since harm may creep back. A limit stays."""
         self.only_treated = np.broadcast_to(~self.traffic, shape).copy()
         """Neither control nor the time before has shown these, so all that is learned may be harm."""
-        self._tainted = np.zeros(shape, bool)
-        """Some of what is usual was learned then."""
+        self._treated_level = np.full(shape, np.nan)
+        """What was usual when control first ran, if only treatment had shown it."""
         self._held_s = np.full(shape, np.nan)
-        """For how long control had run before it first did far better than usual, if that may be a lull."""
+        """For how long control had run before it first did far better. 0 if harm may have been healing."""
         self._untreated_s, self._better_s, self._worse_s = np.zeros((3, *shape))
         self._better = np.zeros((3, *shape))
         """A reading of the time for which control has been far better than usual."""
@@ -115,7 +111,7 @@ class Bars:
         """Take a reading from sealed blocks as what is usual."""
         known = (typical[1] > 0) & ((typical[0] >= 0) | self._signed)
         self._sums[:3, known], self._sums[3, known] = typical[:, known], 0
-        self.only_treated &= ~known
+        self.only_treated[known], self._treated_level[known] = False, np.nan
         self._note_shares(typical, 0)
 
     def doubt(self, other: Floats) -> None:
@@ -143,29 +139,29 @@ class Bars:
         known = levels[1] > 0
         self._sums[:, known], self._former[:, known] = levels[:4, known], levels[4:8, known]
         untreated_s, lowered, is_share, signed, only_treated = levels[8:13]
-        self._lumps.assume(levels[13:].sum(axis=0))  # Older formats have none.
+        self._lumps.assume(levels[13:14].sum(axis=0))  # Older formats have none.
         self._untreated_s[known], self.lowered[known] = untreated_s[known], lowered[known]
         self._no_shares.assume_common(is_share == 0)
         self._negative.assume_common(signed == 1)
         self._set_kinds()
-        self.only_treated[known] = only_treated[known]
+        self.only_treated[known], self._treated_level[known] = only_treated[known], np.nan
         self._pending[:, known] = 0
 
     def set_for(
-        self, reading: Floats, scatter: Floats, treated: Flags, calm: Flags, traffic: Traffic, passed_s: float
+        self, reading: Floats, squares: Floats, treated: Flags, calm: Flags, traffic: Traffic, passed_s: float
     ) -> None:
         """`treated` is by cluster."""
         self._note_shares(reading, passed_s)
-        self._tainted |= self.only_treated & self.learned & ~treated[:, None]
+        self._treated_level = np.where(self.only_treated, over(*self._sums[:2]), self._treated_level)
         self.only_treated &= treated[:, None] | (reading[2] <= 0)
-        self._lumps.add(scatter, reading[0], treated[:, None] & (self._excess(reading) > 0))
+        self._lumps.add(reading, squares, self.usual, treated[:, None] & (self._excess(reading) > 0))
         on_control = ~treated[:, None] & (reading[2] > 0)
-        is_spike = LEAST_ODD * self._spike(reading, scatter) > np.abs(reading[0])
+        is_spike = LEAST_ODD * self._spike(reading) > np.abs(reading[0])
         self._spikes.add(is_spike & on_control, on_control, passed_s)
-        total, divisor, _, squares = self._sums
+        total, divisor, _, distances = self._sums
         usual = over(total, divisor * self.measured)
         usual = np.where(self.traffic, traffic.by_signal(traffic.usual), usual)
-        noise = np.sqrt(np.maximum(squares, self.is_share * np.minimum(total, divisor - total).clip(1)))
+        noise = np.sqrt(np.maximum(distances, self.is_share * np.minimum(total, divisor - total).clip(1)))
         unlearned = MOST_STRAYS * self.lump * (self.sign > 0)
         noise = np.maximum(noise, unlearned / 2 + np.sqrt((np.abs(total) + unlearned) * self.lump))
         lenient = np.where(self.traffic, usual, usual + self.sign * 2 * over(noise, divisor))
@@ -188,15 +184,15 @@ class Bars:
     def is_worse(self, levels: Floats, than: Floats, factor: Floats | float) -> Flags:
         return np.asarray(self.sign * (levels - self._raised(than, factor)) > 0)
 
-    def events_beyond(self, reading: Floats, scatter: Floats) -> Floats:
+    def events_beyond(self, reading: Floats) -> Floats:
         """How far the reading is past the bar, in failed requests or what is worth as much in its noise."""
         by_noise = over(over(self._sums[3], self._sums[1]), self.gap)
         to_twice = np.abs(self._raised(self.limit, FACTOR) - self.limit)
         single = np.where(self.is_share, 1, to_twice * self._divisor_of_one(reading))
         most = np.maximum(to_twice * reading[1] / PLAIN_EVENTS, MOST_EVENTS * single)
         event = np.fmin(np.fmax(self._event(reading), by_noise), most)
-        expected = self._spikes.common | ~self._lumps.is_known
-        lump = np.fmax(self._spike(reading, scatter) * expected, self.lump.clip(1e-100))
+        expected = self._spikes.common | self._lumps.has_been_zero
+        lump = np.fmax(self._spike(reading) * expected, self.lump.clip(1e-100))
         return np.asarray(self._excess(reading) / np.fmax(event, lump))
 
     def without_strays(self, reading: Floats) -> Floats:
@@ -246,29 +242,30 @@ class Bars:
         self._sums[:, undone], self.lowered[undone], self._held_s[undone] = self._former[:, undone], False, 0
         self._untreated_s = np.where(swings, np.inf, self._untreated_s + passed_s * untreated)
         doubted = untreated & (self._untreated_s <= DOUBTED_S) & ~self.traffic & np.isnan(self.limit)
-        usual, relearns = over(*self._sums[:2]), self._tainted & (self._untreated_s <= LEARNING_S)
-        better = doubted & (self.is_worse(usual, level, np.where(relearns, 1, FACTOR)) | ~heard)
+        usual = over(*self._sums[:2])
+        worst = self.sign * np.fmax(self.sign * usual, self.sign * self._treated_level)
+        better = doubted & (self.is_worse(worst, level, FACTOR) | ~heard)
         self._better_s = (self._better_s + passed_s) * (better & (self._better[2] > 0))
         self._better = (self._better + reading) * better
-        replaced = heard & (self._better_s >= BETTER_S) & (self._better[2] >= 5 * LEAST_MEASUREMENTS)
+        enough = LEAST_MEASUREMENTS * np.where(np.isnan(self._treated_level), 5, 1)
+        replaced = heard & (self._better_s >= BETTER_S) & (self._better[2] >= enough)
         replaced &= self.sign * (usual * self._better[1] - self._better[0]) >= MOST_EVENTS * self.lump
         if replaced.any():
-            lowered = replaced & ~self.lowered & self.is_worse(usual, over(*self._better[:2]), FACTOR)
+            lowered = replaced & ~self.lowered
             self._former[:, lowered], self.lowered[lowered] = self._sums[:, lowered], True
-            held_s = (self._untreated_s - self._better_s) * ~self._tainted  # Or harm may have been healing.
+            held_s = (self._untreated_s - self._better_s) * np.isnan(self._treated_level)
             self._held_s[lowered] = np.fmin(self._held_s, held_s)[lowered]
             self._sums[:3, replaced], self._sums[3, replaced] = self._better[:, replaced], 0
-            self._tainted &= ~replaced
+            self._treated_level[replaced] = np.nan
         self.lowered &= ~(untreated & calm & (self._untreated_s > DOUBTED_S))
         return np.asarray(undone)
 
     def _excess(self, reading: Floats) -> Floats:
         return np.asarray(self.sign * (reading[0] - self.bar * reading[1]))
 
-    def _spike(self, reading: Floats, scatter: Floats) -> Floats:
-        """The size of the lumps that take a look past the bar."""
-        total = np.fmax(np.abs(reading[0]), np.abs(self.usual) * reading[1])
-        return over(scatter * (self._excess(reading) > 0), total)
+    def _spike(self, reading: Floats) -> Floats:
+        """The size of the lumps that take the last look past the bar."""
+        return np.asarray(self._lumps.own * (self._excess(reading) > 0))
 
     def _raised(self, levels: Floats, factor: Floats | float) -> Floats:
         return np.asarray(levels + self._times_as_bad(np.abs(levels), factor) - np.abs(levels))
@@ -304,7 +301,7 @@ class Bars:
     def _event(self, reading: Floats) -> Floats:
         gap = np.fmin(self.gap, np.abs(self.bar - self.usual))
         single = np.where(self.is_share, 1, 2 * gap * self._divisor_of_one(reading))
-        return np.where((lump := self.lump) > 0, np.fmax(single, lump), single)
+        return np.where((lump := self.lump * self._lumps.is_known) > 0, np.fmax(single, lump), single)
 
     def _divisor_of_one(self, reading: Floats) -> Floats:
         """Measurement. A ratio's total failure has none, and takes the usual one."""
@@ -321,7 +318,7 @@ class Bars:
         peers = np.array([np.median(levels) if levels.size else np.nan for levels in known])
         by_peers = self._times_as_bad(peers, GRAVE_FACTOR)
         stricter = ~(self.sign * (bar - by_peers) <= 0) & ~np.isnan(by_peers)
-        self._by_peers = stricter & self.only_treated & np.isnan(self.limit)
+        self._by_peers = stricter & self.only_treated & ~self.presence & np.isnan(self.limit)
         return np.where(self._by_peers, peers, usual), np.where(self._by_peers, by_peers, bar)
 
     def _times_as_bad(self, level: Floats, factor: Floats | float) -> Floats:

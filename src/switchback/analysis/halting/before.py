@@ -2,8 +2,9 @@
 
 import numpy as np
 
-from switchback.analysis.halting.bars import FACTOR, LEAST_MEASUREMENTS, MOST_EVENTS
+from switchback.analysis.halting.bars import FACTOR, LEAST_MEASUREMENTS
 from switchback.analysis.halting.signals import REQUESTS, Flags, Floats, Signal, Totals, over
+from switchback.analysis.halting.strays import MOST_EVENTS
 from switchback.analysis.halting.traffic import BIN_S, KEPT_BINS
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US

@@ -9,7 +9,6 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from switchback.analysis.halting.bars import LEARNING_S
 from switchback.analysis.halting.evidence import PLAIN_WITHIN_US
 from switchback.analysis.halting.exposure import Exposure
 from switchback.analysis.halting.monitor import Monitor
@@ -17,7 +16,8 @@ from switchback.analysis.halting.signals import Signal
 from switchback.clock import SECOND_US
 from switchback.schedule.versions import Suspension, Trip
 
-LEARNING_US = LEARNING_S * SECOND_US
+LEARNING_US = 120 * SECOND_US
+"""For reports from before it to arrive, and for control then to show itself better."""
 
 
 def to_learn_what_is_usual(

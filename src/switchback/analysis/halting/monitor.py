@@ -136,6 +136,10 @@ class Monitor:
             self.severe & (self._quiet_s <= TESTED_S) & ~self.bars.traffic & ~self.bars.presence
         )
 
+    @property
+    def _may_be_absent(self) -> Flags:
+        return np.asarray(self._looked_s < self._absent_untreated_s + SPELLS_S)
+
     def fading(self, washout_s: float) -> Flags:
         """It has fallen from its worst, and has not stopped falling."""
         lately = self._fell_s > self._looked_s - max(FADING_S, FADING_SHARE * washout_s)
@@ -202,19 +206,20 @@ class Monitor:
     def take_over(self, old: "Monitor", cells: Cells) -> None:
         """What is usual, from the watch over an earlier version of the experiment."""
         self.bars.take_over(old.bars, cells)
+        self._absent_untreated_s = cells.moved(old._absent_untreated_s, -np.inf)
         self.traffic.take_over(old.traffic, cells)
 
     @property
     def levels_known(self) -> tuple[int, ...]:
         """It changes when `levels` do by more than a drift."""
-        known = ~np.isnan(self.bars.usual), self.bars.lowered, ~np.isnan(self._accepted)
+        known = ~np.isnan(self.bars.usual), self.bars.lowered, ~np.isnan(self._accepted), self._may_be_absent
         return tuple(map(np.count_nonzero, known))
 
     def levels(self) -> Floats:
         """What is usual or accepted, by part, cluster and signal, for the watch that takes over."""
         rates = np.where(self.bars.traffic, self.traffic.by_signal(self.traffic.usual), np.nan)
         accepted = self._accepted, self._accepted_from_s, self._accepted_s, self._tested_s
-        return np.concatenate([[rates, *accepted], self.bars.levels()])
+        return np.concatenate([[rates, *accepted], self.bars.levels(), [self._absent_untreated_s]])
 
     def restore(self, levels: Floats) -> None:
         """From `levels`, with NaN for a cell that is new."""
@@ -224,6 +229,8 @@ class Monitor:
         self._accepted[cells], self._accepted_from_s[cells] = accepted[cells], from_s[cells]
         self._accepted_s[cells], self._tested_s[cells] = accepted_s[cells], tested_s[cells]
         self.bars.restore(levels[5:])
+        for absent_s in levels[19:]:  # Older formats have none.
+            self._absent_untreated_s = np.fmax(self._absent_untreated_s, absent_s)
 
     def scores(self) -> Floats:
         """How far each spell has come, by part, cluster and signal.
@@ -243,7 +250,7 @@ class Monitor:
         self.bad[row, column], self._score_s[row, column] = True, self._full_s[row, column]
         self.began_s[row, column], self.last_bad_s[row, column] = began_s, self._looked_s
 
-    def look(self, reading: Floats, scatter: Floats, now_s: float, treated: Flags, flipped_s: Floats) -> None:
+    def look(self, reading: Floats, squares: Floats, now_s: float, treated: Flags, flipped_s: Floats) -> None:
         """`reading` is by part, cluster and signal: see `Signal`. The last two are by cluster."""
         passed_s, self._looked_s = max(now_s - self._looked_s, 0), now_s
         heard = reading[2] > 0
@@ -257,7 +264,7 @@ class Monitor:
         self._while_treated[:, treated] *= np.exp(-passed_s / FLICKER_S)
         self._while_treated[:, treated] += plausible[:, treated]
         settled = (~treated & (now_s - flipped_s >= SETTLED_S))[:, None]
-        self.bars.set_for(reading, scatter, treated, self.calm, self.traffic, passed_s)
+        self.bars.set_for(reading, squares, treated, self.calm, self.traffic, passed_s)
         self._accept(settled)
 
         requests, worked_s = self.traffic.of(reading[:2])
@@ -265,8 +272,8 @@ class Monitor:
         self._full_s = np.where(
             self.bars.traffic & ~self.bad, self.traffic.by_signal(self.traffic.score_s), self._full_s
         )
-        self._score_s = (self._score_s + self._credit_s(reading, scatter)).clip(0, self._full_s)
-        self._score_s[self.bars.unwatched | (now_s < self._absent_untreated_s + SPELLS_S)] = 0
+        self._score_s = (self._score_s + self._credit_s(reading)).clip(0, self._full_s)
+        self._score_s[self.bars.unwatched | self._may_be_absent] = 0
         self._clear_saved_work()
         missing_s = worked_s - over(requests * self._slowdown(), self.traffic.of(self.bars.bar))
         self._unexplained_s = (self._unexplained_s + np.nan_to_num(missing_s)).clip(0, self.traffic.score_s)
@@ -307,9 +314,9 @@ class Monitor:
     def _beyond(self, bar: Floats) -> Floats:
         return np.asarray(self.bars.sign * (self._level - bar))
 
-    def _credit_s(self, reading: Floats, scatter: Floats) -> Floats:
+    def _credit_s(self, reading: Floats) -> Floats:
         bars, most_s = self.bars, np.minimum(self._quiet_s, MOST_CREDIT_S)
-        credit_s = (FULL_S / FULL_EVENTS * bars.events_beyond(reading, scatter)).clip(-most_s, most_s)
+        credit_s = (FULL_S / FULL_EVENTS * bars.events_beyond(reading)).clip(-most_s, most_s)
         # A limit is on the mean, so harm that comes and goes adds up for as long as that is past it.
         adds_up = ~np.isnan(bars.limit) & ~self.bad & (self._beyond(bars.bar) > 0)
         credit_s = np.where(adds_up, credit_s.clip(0), credit_s)

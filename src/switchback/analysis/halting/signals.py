@@ -1,5 +1,6 @@
 """What is watched for harm in an experiment."""
 
+import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -65,11 +66,11 @@ class Signal(NamedTuple):
             return total, divisor, below or _NO_DENOMINATOR * bool(count)
         return total, count, count
 
-    def scatter(self, totals: Totals) -> float:
-        """The squared distances of its values from their mean, in all. 0 if that is not known."""
-        (count, total), (below, _) = totals.get(self.top, (0, 0)), totals.get(self.bottom, (0, 0))
-        _, squares = totals.get(squares_of(self.top), (0, 0))
-        return 0 if self.is_traffic else max(squares - total**2 / max(count, below, 1), 0)
+    def squares(self, totals: Totals) -> float:
+        """Of its values, in all. For a ratio, only what the sizes of its denominators cannot explain."""
+        (total, divisor, _), parts = self.read(totals, 0), (self.top, self.bottom)
+        top, bottom = (max(totals.get(squares_of(name), (0, 0))[1], 0) for name in parts)
+        return max(math.sqrt(top) - abs(total) * math.sqrt(bottom) / divisor, 0) ** 2 if divisor > 0 else 0
 
 
 def signals_of(experiment: Experiment) -> list[Signal]:

@@ -10,7 +10,7 @@ import math
 
 import numpy as np
 
-from switchback.analysis.halting.signals import Flags, Floats, lower_median
+from switchback.analysis.halting.signals import Flags, Floats, lower_median, over
 
 LEAST_ODD = 2.5
 """Three, of which the first have faded a little."""
@@ -19,6 +19,8 @@ LEAST_ODD_SHARE = 0.02
 MOST = 0.6
 REMEMBERED_S = 3600
 FIRST_LOOKS = 12
+MOST_EVENTS = 10
+"""However few requests a look has, it may be this many failures from usual, and be learned whole."""
 
 
 def are_common(odd: Floats | int, among: Floats | int) -> Flags:
@@ -53,13 +55,19 @@ class OddLooks:
 class Lumps:
     """A mean that is nearly always 0 rests on its few other values, however many requests there are.
 
-    A look's scatter over its total is the size of such a lump, and about 0 if its values are alike.
+    A look's squares over its total are the size of such a lump, if that is ten times its mean or more.
     """
 
     def __init__(self, shape: tuple[int, int], is_good: Flags) -> None:
         self._is_good = is_good
         self._latest = np.full((*shape, FIRST_LOOKS), np.nan)
         """The sizes in looks that had any total."""
+        self._zeros = np.zeros(shape)
+        """The measurements since the last of those."""
+        self.has_been_zero = np.zeros(shape, bool)
+        """Throughout a look. A latency with a few timeouts never is."""
+        self.own = np.zeros(shape)
+        """The size in the last look."""
         self.size = np.zeros(shape)
         """The middle one, once they cannot all be strays. A good thing has the benefit of its very first."""
 
@@ -67,11 +75,15 @@ class Lumps:
     def is_known(self) -> Flags:
         return np.asarray(self._latest[..., MOST_STRAYS] >= 0)
 
-    def add(self, scatter: Floats, totals: Floats, may_be_harm: Flags) -> None:
-        """What may be harm counts only until a size is known."""
-        cells = (totals != 0) & ~(may_be_harm & self.is_known)
+    def add(self, reading: Floats, squares: Floats, usual: Floats, may_be_harm: Flags) -> None:
+        """What may be harm counts only until a size is known, and only for a metric that can be all zeros."""
+        filled, total = reading[0] != 0, np.fmax(np.abs(reading[0]), np.abs(usual) * reading[1])
+        count, size = self._zeros + reading[2], over(squares, total)
+        self.own, self._zeros = np.where(size * count >= MOST_EVENTS * total, size, 0), count * ~filled
+        self.has_been_zero |= ~filled & (reading[2] > 0)
+        cells = filled & (~may_be_harm | (self.has_been_zero & ~self.is_known))
         self._latest[cells, 1:] = self._latest[cells, :-1]
-        self._latest[cells, 0] = scatter[cells] / np.abs(totals[cells])
+        self._latest[cells, 0] = self.own[cells]
         self.size = np.fmax(lower_median(self._latest), 0) * (self._is_good | self.is_known)
 
     def assume(self, sizes: Floats) -> None:

@@ -105,9 +105,9 @@ class Suspender:
         reading: Floats,
         now_us: int,
         neighbours: Sequence[History] = (),
-        scatter: Floats | None = None,
+        squares: Floats | None = None,
     ) -> Decision:
-        """`Monitor.look` takes `reading` and `scatter`. A decision that is not stored is made again."""
+        """`Monitor.look` takes `reading` and `squares`. A decision that is not stored is made again."""
         exposure, self._neighbours = self.exposure, neighbours
         exposure.advance(history, now_us)
         for one in history.suspended(now_us):
@@ -116,9 +116,9 @@ class Suspender:
                 self.monitor.assume_bad(*cell, one.harmed_us / SECOND_US)
         crept = {one.trip for one in history.suspensions if _may_creep_back(one)}
         self.monitor.bars.wary[:] = [signal.trip in crept for signal in self.signals]
-        scatter = np.zeros_like(reading[0]) if scatter is None else scatter
+        squares = np.zeros_like(reading[0]) if squares is None else squares
         self.monitor.look(
-            reading, scatter, now_us / SECOND_US, exposure.treated, exposure.flipped_us / SECOND_US
+            reading, squares, now_us / SECOND_US, exposure.treated, exposure.flipped_us / SECOND_US
         )
         suspensions, narrowed = list(history.suspensions), list[Suspension]()
         in_force = (

@@ -189,7 +189,7 @@ class HarmWatch:
             for one in others
             if one.name != name and one.end_us > now_us - _NEIGHBOURS_US
         ]
-        suspensions, trip = suspender.look(history, reading, now_us, neighbours, _scatter(suspender, growth))
+        suspensions, trip = suspender.look(history, reading, now_us, neighbours, _squares(suspender, growth))
         for one in suspensions[len(history.suspensions) :]:
             log.warning("suspending %s on %s: %s", name, one.where, one.trip)
             self._unstored[name] = *self._unstored_of(name), one
@@ -223,10 +223,10 @@ def _reading(suspender: Suspender, growth: Mapping[str, Growth]) -> Floats:
     return np.array(reading, float).reshape(len(clusters), len(signals), 3).transpose(2, 0, 1)
 
 
-def _scatter(suspender: Suspender, growth: Mapping[str, Growth]) -> Floats:
+def _squares(suspender: Suspender, growth: Mapping[str, Growth]) -> Floats:
     """By cluster and signal."""
     totals = (growth.get(cluster, _SILENT).totals for cluster in suspender.exposure.rows)
-    return np.array([[each.scatter(its) for each in suspender.signals] for its in totals], float)
+    return np.array([[each.squares(its) for each in suspender.signals] for its in totals], float)
 
 
 @contextlib.contextmanager
