@@ -11,7 +11,7 @@ from switchback.schedule.changes import create, end_by_restore, halt
 from switchback.server.catalog.restore_state import Restoration
 from switchback.server.results.exposure import exposures
 from switchback.server.results.halted import of_ends, of_lost_experiments
-from switchback.server.results.reach import Reach, Unconfirmed, Unheard, unheard_in
+from switchback.server.results.reach import Reach, Replaced, Unconfirmed, Unheard, unheard_in
 from switchback.wire.node_report import NodeReport
 from tests.schedule.world import experiment
 
@@ -73,6 +73,14 @@ def test_what_has_not_heard_is_named_while_a_lease_can_cover_a_block(unheard, st
     assert [
         each.pending for each in exposures(halted_now(start_s), [], [reach], [], NOW + after_s * S)
     ] == pending
+
+
+@pytest.mark.parametrize(("silent_s", "after_s", "named"), [(20, 30, True), (70, 30, False), (20, 90, False)])
+def test_a_replaced_agent_is_named_until_its_lease_ends_though_its_owner_was_away(silent_s, after_s, named):
+    halted = halted_now()
+    agent = Replaced("cache", list(halted.experiment.driven_settings), silent_s * S)
+    reach = Reach("a", [], [], 0, [], replaced=[agent], unheard={"e": Unheard(0, [])}, has_receipts=True)
+    assert [each.name for each in exposures(halted, [], [reach], [], NOW + after_s * S)] == ["cache"] * named
 
 
 @pytest.mark.parametrize(("after_s", "named"), [(5, [("a", False)]), (90, [])])

@@ -1,5 +1,6 @@
 """What may still be on a halted experiment's treatment, in words, from what the shards' owners know."""
 
+import math
 import shlex
 from collections.abc import Collection, Iterable, Iterator
 
@@ -48,7 +49,8 @@ def exposures(
                 yield _of_cache(cluster, owing)
         named = {each.cache for each in reach.owing if not each.has_agent and ours & {*each.settings}}
         lease_us = longest_lease_us(history)
-        for agent in reach.replaced:
+        # A silence counts only the time in which the owner worked, so it can lag the lease.
+        for agent in reach.replaced if now_us < (history.leases_end_us or math.inf) else ():
             if agent.cache not in named and agent.silent_us < lease_us and ours.intersection(agent.settings):
                 named.add(agent.cache)
                 yield _of_replaced(cluster, agent.cache)
