@@ -1,15 +1,23 @@
 """A disk of one founding of etcd never overwrites a disk of another."""
 
 import asyncio
+import json
 import shutil
+from functools import partial
 
 import pytest
 
 from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.deploy.etcd.history import history_of, note_history, why_foreign
+from switchback.deploy.etcd.landmarks import Landmarks, read_landmarks
 from switchback.deploy.etcd.start_order import Report, founding_token, obstacle
 from switchback.deploy.etcd.wal import Disk, read_disk
 from switchback.http_client.pooled import HttpClient
+from switchback.metadata.etcd import PREFIX
+from switchback.metadata.etcd_layout import Layout
+from switchback.metadata.transaction import checked
+from switchback.server.catalog.catalog import restoration_puts
+from switchback.server.catalog.restore_state import CATALOG, Restoration
 from tests.waiting import until
 from verification.harness.etcd import BareEtcd, call, read, swap, waiting, write
 
@@ -127,16 +135,110 @@ def test_a_log_of_the_last_release_that_is_ahead_of_the_quorum_stays_out(install
     assert until(lambda: asyncio.run(ask(own))) == [None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.6.0 gave all its foundings the same ids")
-def test_two_histories_that_the_last_release_founded_are_told_apart(install):
-    bare, reports = BareEtcd(install), {}
-    for names in ["s1", "s2"], ["s3"]:
+def founded_by_the_last_release(install, *restorations):
+    """The data folders of one history for each. All have the same ids, and each holds its own number."""
+    bare, histories = BareEtcd(install), []
+
+    def has_opened(name):
+        return read_landmarks(install.data(name)) is not None
+
+    for number, restoration in enumerate(restorations):
         bare.start(*NAMES, new=True)
-        for name in NAMES:
-            write(install, name, names)
+        write(install, "s1", [str(number)] * 20 * (number + 1))
+        puts = restoration_puts(restoration) if restoration else {CATALOG: b"any"}
+        request = json.loads(Layout(PREFIX).request(checked(None, puts, (), ())))
+        until(partial(call, install, "s1", "kv/txn", **request))
+        until(lambda: all(map(has_opened, NAMES)))
         bare.kill(*NAMES)
-        for name in names:
-            disk = read_disk(install.data(name))
-            reports[name] = Report(disk=disk, history=history_of(install.data(name), disk))
-        shutil.rmtree(install.folder / "data")
-    assert all(obstacle(name, reports, NAMES, None) for name in NAMES)
+        histories.append({name: install.folder / str(number) / name for name in NAMES})
+        for name, folder in histories[-1].items():
+            shutil.move(install.data(name), folder / "etcd")
+    return histories
+
+
+def start_on(install, *disks):
+    for name, history in zip(NAMES, disks, strict=True):
+        history[name].rename(install.data(name))
+        install.start(name)
+
+
+OPENED = Restoration(done=True, revisions_before=1 << 50)
+RESTORED = Restoration(done=True, backup="any", revisions_before=1 << 51)
+
+
+@pytest.mark.parametrize("first", [OPENED, None], ids=["by init", "before there was init"])
+def test_two_histories_that_the_last_release_founded_are_told_apart(install, first):
+    before, after = founded_by_the_last_release(install, first, RESTORED)
+    start_on(install, after, after, before)
+    for name in NAMES:
+        until(lambda name=name: "(one on s1, s2; another on s3)" in waiting(install, name))
+    install.stop("s3")
+    kept = shutil.copytree(install.data("s3"), install.folder / "kept")
+    mount(install, "s3", after["s3"])
+    assert all(list(read(install, name)) == ["1"] for name in NAMES)
+    mount(install, "s3", kept)  # Its log is behind theirs.
+    until(lambda: "another history than the running servers" in waiting(install, "s3"))
+
+
+def test_an_empty_history_of_the_last_release_does_not_lead(install):
+    real, empty = founded_by_the_last_release(install, OPENED, Restoration())
+    start_on(install, real, real, empty)
+    assert list(read(install, "s1")) == ["0"]
+
+
+def test_a_disk_that_recover_left_out_does_not_lead_at_the_next_restart(install, cli):
+    def term(name):
+        return int(call(install, name, "maintenance/status")["raftTerm"])
+
+    def elect():
+        statuses = {name: call(install, name, "maintenance/status") for name in NAMES}
+        ids = {name: status["header"]["member_id"] for name, status in statuses.items()}
+        for name in (name for name in NAMES if statuses[name].get("leader") == ids[name]):
+            heir = ids["s2" if name == "s1" else "s1"]
+            call(install, name, "maintenance/transfer-leadership", targetID=heir)
+        return term("s1")
+
+    install.up(3)
+    install.stop("s3")
+    old = shutil.copytree(install.data("s3"), install.folder / "old")
+    install.up()
+    until(lambda: elect() > read_disk(old / "etcd").position[0] + 20)
+    install.down()
+    swap(install.data("s2"), None)
+    swap(install.data("s3"), old)
+    for name in "s2", "s3":
+        install.start(name)
+    until(lambda: all("and s1 may hold" in waiting(install, name) for name in ("s2", "s3")))
+    cli("recover", install.folder)
+    write(install, "s2", ["since"])
+    until(lambda: not any(waiting(install, name) for name in ("s2", "s3")))
+    until(lambda: read_landmarks(install.data("s3") / "etcd").recovery)
+    install.down()
+
+    for name in NAMES:
+        install.start(name)
+    assert list(read(install, "s2")) == ["since"]
+    until(lambda: "another history" in waiting(install, "s1"))
+
+
+def report(position, applied, *logged):
+    return Report(disk=Disk(1, position, landmarks=frozenset(logged)), applied=applied)
+
+
+@pytest.mark.parametrize(
+    "fresher",
+    [report((3, 9), Landmarks(), 5, 7), report((3, 9), Landmarks(4), 5, 7), report((3, 9), None)],
+    ids=["just opened", "just restored", "unreadable"],
+)
+def test_a_database_that_lags_its_log_is_of_no_other_history(fresher):
+    staler = report((3, 8), Landmarks(5, 7))
+    assert obstacle("a", {"a": fresher, "b": staler, "c": report((2, 1), Landmarks())}, "abc", None) is None
+
+
+def test_a_damaged_opening_is_no_other_opening(install):
+    (history,) = founded_by_the_last_release(install, OPENED)
+    folder = history["s1"] / "etcd"
+    assert read_landmarks(folder) == Landmarks(OPENED.revisions_before)
+    file = folder / "member/snap/db"
+    file.write_bytes(file.read_bytes().replace(b"revisions_before\xcf\x00", b"revisions_before\xcf\x01"))
+    assert read_landmarks(folder) is None

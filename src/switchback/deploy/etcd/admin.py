@@ -3,6 +3,7 @@
 import base64
 import functools
 import re
+import time
 from contextlib import suppress
 from typing import Any
 
@@ -18,6 +19,8 @@ from switchback.metadata.store import REMOVED
 from switchback.wire.addresses import host_and_port
 
 TIMEOUT_S = 3.0
+RECOVERED = "recovered-at/"
+"""Begins the key that each recovery leaves. Its date follows twice, so that damage shows."""
 _UNSETTLED_VERSION = "3.0.0"
 
 
@@ -95,6 +98,11 @@ class EtcdAdmin:
     async def history(self, member: Server) -> int:
         """That of the quorum which `member` is in. See `history`."""
         return int((await self.call(member, "kv/range", TIMEOUT_S, **BARRIER))["header"]["cluster_id"])
+
+    async def mark_recovered(self, via: Server) -> None:
+        """See `landmarks`."""
+        date = f"{time.time_ns() // 1000:016x}"
+        await self.call(via, "kv/put", key=_key(f"{RECOVERED}{date}/{date}"))
 
     async def mark_removed(self, via: Server, name: str) -> None:
         await self.call(via, "kv/put", key=_key(f"removed/{name}"))

@@ -31,10 +31,18 @@ from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.etcd.admin import EtcdAdmin, Seat
 from switchback.deploy.etcd.history import history_of, why_foreign
+from switchback.deploy.etcd.landmarks import read_landmarks
 from switchback.deploy.etcd.maintenance import differs, is_out_of_step
 from switchback.deploy.etcd.program import TIMER_SLACK_NS, environment, find_etcd
 from switchback.deploy.etcd.stalemate import goes_on_alone
-from switchback.deploy.etcd.start_order import Report, Testimony, founding_token, is_new, obstacle
+from switchback.deploy.etcd.start_order import (
+    Report,
+    Testimony,
+    founding_token,
+    is_new,
+    left_behind,
+    obstacle,
+)
 from switchback.deploy.etcd.wal import Disk, commit_whole_log, read_disk
 from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
@@ -83,6 +91,8 @@ class Guard:
         self._failed_for_room = False
         self._excused: Collection[str] = ()
         self._excused_until_s = 0.0
+        self._recovers = False
+        """It started on an operator's word, and has yet to leave the landmark of that."""
         self.waiting: str | None = "starting"
         """What keeps this member from voting in a quorum, or None."""
         self.misfit: str | None = None
@@ -109,6 +119,7 @@ class Guard:
                 seats = await self._admin.seats(self._me)
         disk = await asyncio.to_thread(read_disk, self._data_dir)
         history = await asyncio.to_thread(history_of, self._data_dir.parent, disk)
+        applied = await asyncio.to_thread(read_landmarks, self._data_dir) if disk else None
         damaged = self._failures >= 2 and time.monotonic() < self._damaged_until_s
         mended = self._failed_for_room and self._has_room()
         return Report(
@@ -120,6 +131,7 @@ class Guard:
             members=self._members,
             history=history,
             token=self._token,
+            applied=applied,
         )
 
     def _testimony(self, status: Any, seats: list[Seat], disk: Disk) -> Testimony | None:
@@ -264,7 +276,8 @@ class Guard:
         if seats is None:
             return Start()
         seat = self._my_seat(seats)
-        freshest = all(report.position <= disk.position for report in reports.values()) if disk else False
+        compared = reports.keys() - left_behind(reports)
+        freshest = disk and all(reports[name].position <= disk.position for name in compared)
         mine = disk and (freshest or (seat and seat.id == disk.member_id))
         if mine and not reports[self._me.name].damaged and self._me.name not in vacant:
             return Start()
@@ -287,6 +300,7 @@ class Guard:
 
     async def _run_etcd(self, start: Start) -> None:
         self._running, self._damaged_until_s = True, 0.0
+        self._recovers |= time.monotonic() < self._excused_until_s
         peers = {member.name: member.etcd_peer_url for member in self._members}
         if start.seats is not None:
             peers = {self._name(seat): seat.urls for seat in start.seats}
@@ -369,6 +383,9 @@ class Guard:
                 if (status := await self._admin.status(self._me)).get("isLearner"):
                     via = await first(*map(self._quorum_at, self._others))
                     await self._admin.call(via, "cluster/member/promote", ID=status["header"]["member_id"])
+                if self._recovers:
+                    await self._admin.mark_recovered(self._me)
+                    self._recovers = False
                 if await differs(self._admin, self._me, self._others):
                     return self._wait(_DIFFERS)
                 if (seat := self._my_seat(await self._admin.seats(self._me))) and seat.marker:

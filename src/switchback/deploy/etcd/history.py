@@ -6,12 +6,16 @@ its own: its member does not start, and its server is held, since that would del
 """
 
 import asyncio
+import base64
 from contextlib import suppress
 from pathlib import Path
 
 from switchback.deploy.bundle import Server
 from switchback.deploy.etcd.admin import EtcdAdmin
+from switchback.deploy.etcd.landmarks import opening_of, read_landmarks
 from switchback.deploy.etcd.wal import Disk, read_disk
+from switchback.metadata.etcd import PREFIX
+from switchback.server.catalog.restore_state import RESTORE
 
 _NOTE = "history-"
 """Begins the name of an empty file in the data folder, which may have no etcd log to tell by."""
@@ -34,17 +38,26 @@ def note_history(data: Path, history: int) -> None:
 async def why_foreign(admin: EtcdAdmin, via: Server, data: Path) -> str | None:
     """Why that folder must stay out of the quorum that `via` is in, or None if it may join.
 
-    Up to 0.6.0, all foundings shared an id. But no log of a history is ahead of what that commits later.
+    Up to 0.6.0, all foundings shared an id, and `recover` keeps it. But a history has one opening, and no log
+    of it is ahead of what it commits later.
     """
     disk = await asyncio.to_thread(read_disk, data / "etcd")
     mine = await asyncio.to_thread(history_of, data, disk)
+    applied = await asyncio.to_thread(read_landmarks, data / "etcd")
     await admin.barrier(via)
     status = await admin.call(via, "maintenance/status")
     is_ahead = disk and disk.position > (int(status["raftTerm"]), int(status["raftIndex"]))
-    if mine in (0, int(status["header"]["cluster_id"])) and not is_ahead:
+    theirs = await _opening_at(admin, via)
+    opened_apart = disk and applied and applied.opening not in (None, theirs) and theirs not in disk.landmarks
+    if mine in (0, int(status["header"]["cluster_id"])) and not (is_ahead or opened_apart):
         return None
     return (
         f"{data} holds another history than the running servers, as after a restore or a start without "
         "disks, and is left untouched. To keep theirs, stop this server, move that folder's contents away "
         "and start it. To keep this one, stop every server, and start each on its disk of this history"
     )
+
+
+async def _opening_at(admin: EtcdAdmin, via: Server) -> int | None:
+    found = (await admin.call(via, "kv/range", key=(PREFIX + RESTORE).encode())).get("kvs")
+    return opening_of(base64.b64decode(found[0]["value"])) if found else 0

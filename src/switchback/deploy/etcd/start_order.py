@@ -10,7 +10,8 @@ votes for it. So it is enough that every possible majority includes a freshest l
 3. Others start only once such a member runs, and only up to a bare majority, which cannot elect without it.
 
 The rest wait for the quorum, and join it as they would at any other time. Logs of two histories cannot be
-compared (see `history`), so nobody starts among those.
+compared (see `history`), so nobody starts among those. A log that is fresher than another, and yet lacks
+one of its `landmarks`, was left behind when that was written. It never starts, and counts as damaged.
 
 A witness is a member that caught up and has run unbroken since, so it has forgotten nothing. Nobody runs in
 a vacant seat (see `vacancy`). If the other seats are too few for a majority, every commit needed a witness.
@@ -21,8 +22,10 @@ never starts unless that member is known to have stopped.
 from collections.abc import Collection, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from switchback.deploy.bundle import HAD_DATA, Server
+from switchback.deploy.etcd.landmarks import Landmarks
 from switchback.deploy.etcd.wal import Disk
 
 
@@ -55,10 +58,37 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """That of its data folder, if it has one."""
     token: str = ""
     """With which it founds etcd, or would."""
+    applied: Landmarks | None = None
 
     @property
     def position(self) -> tuple[int, int]:
         return self.disk.position if self.disk else (-1, -1)
+
+    @property
+    def opening(self) -> int | None:
+        return self.applied.opening if self.applied else None
+
+    def has_logged(self, landmark: int | None) -> bool:
+        return self.disk is not None and landmark in self.disk.landmarks
+
+    def lacks(self, theirs: Landmarks | None) -> bool:
+        if not (self.applied and theirs):
+            return False
+        is_closed = (
+            self.opening is None and theirs.opening is not None and not self.has_logged(theirs.opening)
+        )
+        return is_closed or (self.applied.recovery < theirs.recovery and not self.has_logged(theirs.recovery))
+
+
+def left_behind(reports: Mapping[str, Report]) -> set[str]:
+    """Those whose logs went on apart from the install's."""
+    return {
+        name
+        for name, report in reports.items()
+        if any(
+            report.position >= other.position and report.lacks(other.applied) for other in reports.values()
+        )
+    }
 
 
 def is_new(reports: Mapping[str, Report]) -> bool:
@@ -75,18 +105,26 @@ def founding_token(reports: Mapping[str, Report]) -> str:
 
 def mixed_histories(reports: Mapping[str, Report]) -> str | None:
     """What an operator must decide, or None if the disks are of one history."""
-    holders: dict[int, list[str]] = {}
-    for name in sorted(reports):
-        if history := reports[name].history:
-            holders.setdefault(history, []).append(name)
+    holders = _holders({name: report.history or None for name, report in reports.items()})
+    if len(holders) < 2:
+        latest = max((report.opening or 0 for report in reports.values()), default=0)
+        holders = _holders({n: latest if r.has_logged(latest) else r.opening for n, r in reports.items()})
     if len(holders) < 2:
         return None
-    groups = "; another on ".join(", ".join(names) for names in holders.values())
+    groups = "; another on ".join(map(", ".join, holders))
     return (
         f"the disks hold different histories (one on {groups}), as after a restore or a start without disks, "
         "and are left untouched. Stop the servers whose history you do not want, and start each on its disk "
         "of the one that you do, or on an empty data folder"
     )
+
+
+def _holders(histories: Mapping[str, int | None]) -> Collection[list[str]]:
+    holders: dict[int, list[str]] = {}
+    for name, history in sorted(histories.items()):
+        if history is not None:
+            holders.setdefault(history, []).append(name)
+    return holders.values()
 
 
 def obstacle(
@@ -106,6 +144,15 @@ def obstacle(
         return "joining the running etcd quorum"
     if mixed := mixed_histories(reports):
         return mixed
+    if me in (behind := left_behind(reports)):
+        return (
+            "this disk holds another history than the others, as after `recover` or a start without disks, "
+            "and is left untouched. Stop this server, move its data folder's contents away and start it"
+        )
+    reports = {
+        name: replace(report, disk=None, damaged=True, testimony=None) if name in behind else report
+        for name, report in reports.items()
+    }
     absent = sorted({*members, *(voters or ())} - {*reports, *(excused or ())})
     if absent and (doubt := _doubt(me, reports, ", ".join(absent))):
         return (

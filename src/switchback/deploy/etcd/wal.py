@@ -15,6 +15,8 @@ import google_crc32c
 import msgspec
 from blake3 import blake3
 
+from switchback.deploy.etcd.landmarks import logged_in
+
 _METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = 1, 2, 3, 4, 5
 _PLAIN_ENTRY = b"\x08\x00", b"\x10"
 """How an entry begins if it does not change the list of members: with the type 0, or from etcd 3.7 on with no
@@ -31,6 +33,8 @@ class Disk(msgspec.Struct, frozen=True):
     members_changed_by: int = 0
     """No entry after this index changes the list of members."""
     cluster_id: int = 0
+    landmarks: frozenset[int] = frozenset()
+    """The dates of those in its last file."""
 
     @property
     def history(self) -> int:
@@ -46,6 +50,7 @@ class _Contents(NamedTuple):
     snapshot: tuple[int, int]
     last_entry: tuple[int, int] | None
     members_changed_by: int
+    landmarks: frozenset[int]
 
 
 class _Frame(NamedTuple):
@@ -69,7 +74,7 @@ def read_disk(data_dir: Path) -> Disk | None:
         snapshot = max(snapshot, contents.snapshot)
         if contents.last_entry:
             position = max(snapshot, contents.last_entry)
-            return Disk(member_id, position, contents.members_changed_by, cluster_id)
+            return Disk(member_id, position, contents.members_changed_by, cluster_id, contents.landmarks)
     return Disk(member_id, snapshot, snapshot[1], cluster_id) if files else None
 
 
@@ -113,7 +118,7 @@ def _digest(file: Path) -> bytes:
 
 
 def _parse(file: Path) -> _Contents:
-    ids, entry, snapshot, changed_by = None, None, (0, 0), 0
+    ids, entry, snapshot, changed_by, landmarks = None, None, (0, 0), 0, frozenset[int]()
     for kind, data in _records(file):
         if kind == _METADATA:
             ids = _fields(data).get(1, 0), _fields(data).get(2, 0)
@@ -123,11 +128,12 @@ def _parse(file: Path) -> _Contents:
             elif entry is None:
                 changed_by = _fields(data)[3] - 1  # Earlier files are not read.
             entry = data  # The last, not the greatest: a later record overwrites earlier ones.
+            landmarks |= logged_in(data)
         elif kind == _SNAPSHOT:
             fields = _fields(data)
             snapshot = max(snapshot, (fields.get(2, 0), fields.get(1, 0)))
     last_entry = None if entry is None else (_fields(entry)[2], _fields(entry)[3])
-    return _Contents(ids, snapshot, last_entry, changed_by)
+    return _Contents(ids, snapshot, last_entry, changed_by, landmarks)
 
 
 def _records(file: Path) -> Iterator[tuple[int, bytes]]:
