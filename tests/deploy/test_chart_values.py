@@ -22,3 +22,11 @@ def test_a_tag_is_used_as_it_was_typed(tag):
 def test_a_tag_that_yaml_has_made_a_number_is_refused(tmp_path, tag):
     (tmp_path / "values.yaml").write_text(f"image: {{tag: {tag}}}")
     assert "Put image.tag in quotes" in render("-f", tmp_path / "values.yaml").stderr
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_lone_server_s_notes_outlast_its_pod(count):
+    text = render("--name-template=sb", f"--set=servers.count={count}").stdout
+    (kind,) = re.findall(r"- name: work\n +(\w+)", text)
+    assert kind == ("persistentVolumeClaim" if count == 1 else "emptyDir")
+    assert text.count("ame: sb-work") == (2 if count == 1 else 0)

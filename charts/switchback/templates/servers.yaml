@@ -3,6 +3,23 @@
 {{- $own := .Values.servers }}
 {{- $pod := dict "root" . "own" $own }}
 {{- $labels := printf "%s\napp.kubernetes.io/component: server" (include "switchback.labels" .) }}
+{{- $isLone := eq (int $own.count) 1 }}
+{{- if $isLone }}
+# A lone server has only its notes here to tell that its data volume is an older copy, or has been emptied.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: {{ $name }}-work
+  labels: {{- $labels | nindent 4 }}
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: {storage: 1Gi}
+  {{- with $own.storageClass }}
+  storageClassName: {{ quote . }}
+  {{- end }}
+---
+{{- end }}
 # Gives each server its name. Servers must find each other before any is ready.
 apiVersion: v1
 kind: Service
@@ -125,7 +142,11 @@ spec:
               {{- end }}
               {{- end }}
         - name: work
+          {{- if $isLone }}
+          persistentVolumeClaim: {claimName: {{ $name }}-work}
+          {{- else }}
           emptyDir: {medium: Memory, sizeLimit: 16Mi}
+          {{- end }}
         {{- with $own.certificateSecret }}
         - name: tls
           secret: {secretName: {{ quote . }}, defaultMode: 0440}
