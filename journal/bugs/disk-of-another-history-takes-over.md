@@ -30,12 +30,16 @@ Three other ways were weighed and not built:
 
 It costs availability: one wrong disk keeps an install with no quorum down until an operator acts. Each launcher also makes one small read every 5 s.
 
-## Still open
+Histories that 0.6.0 or earlier founded keep their shared id, so they need no migration. They are told apart by the date of the `init` or restore that opened them,
+which the launcher finds in etcd's database by its key's bytes. Starting a private etcd on a copy would have been exact, but needs room and seconds at every start.
+The database lags the log by up to a second, so a date in the log counts too. A value that fails its checksum says nothing. A history that was never opened holds nothing, and yields.
 
-Histories that 0.6.0 or earlier founded keep their shared id, so they need no migration, and differ from every later one. Between two of them, only a log
-that is ahead of a running quorum is refused. A server with no seat has no note until it has run under this release. A server that is left running
+## What is left
+
+Two histories of 0.5.0 or earlier that were never restored have no such date. Between them, only a log that is ahead of a running quorum is refused.
+A server with no seat has no note until it has run under this release. A server that is left running
 while all the others go over to another history takes about 5 s to notice.
 
 ## Test
 
-`tests/deploy/test_histories.py`, where `test_two_histories_that_the_last_release_founded_are_told_apart` is expected to fail.
+`tests/deploy/test_histories.py`.

@@ -6,7 +6,8 @@ import pytest
 
 from switchback.deploy.bundle import Server
 from switchback.deploy.etcd.admin import EtcdAdmin
-from switchback.deploy.etcd.maintenance import EtcdMaintenance, differs
+from switchback.deploy.etcd.comparing import contents, differs
+from switchback.deploy.etcd.maintenance import EtcdMaintenance
 from switchback.deploy.etcd.program import ETCD_VARIABLE, find_etcd
 from switchback.deploy.install import Install
 from switchback.errors import InputError, UnavailableError
@@ -89,9 +90,9 @@ async def test_members_are_compared_in_pages_at_one_revision(install: Install) -
     async with HttpClient(install.bundle("s1").tls()) as http:
         admin = EtcdAdmin(http)
         before = await admin.barrier(first)
-        digest = await admin.digest(first, before)
+        digest = await contents(admin, first, before)
         write(install, "s1", ["many/9"], "the last key")
-        assert await admin.digest(others[0], before) == digest != await admin.digest(first, before + 1)
+        assert await contents(admin, others[0], before) == digest != await contents(admin, first, before + 1)
         assert not await differs(admin, first, others)
 
 

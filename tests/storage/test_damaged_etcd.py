@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from switchback.deploy.etcd.admin import EtcdAdmin
-from switchback.deploy.etcd.maintenance import is_out_of_step
+from switchback.deploy.etcd.comparing import is_out_of_step
 from switchback.errors import UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.metadata import etcd

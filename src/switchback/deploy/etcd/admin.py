@@ -4,17 +4,17 @@ import base64
 import functools
 import re
 import time
+from collections.abc import AsyncIterator
 from contextlib import suppress
 from typing import Any
 
 import msgspec
-from blake3 import blake3
 
 from switchback.deploy.bundle import Server
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.metadata.etcd import PREFIX
-from switchback.metadata.etcd_pages import pairs
+from switchback.metadata.etcd_pages import Pair, pairs
 from switchback.metadata.store import REMOVED
 from switchback.wire.addresses import host_and_port
 
@@ -82,13 +82,12 @@ class EtcdAdmin:
         url = f"{member.etcd_url}/v3/{path}"
         return msgspec.json.decode(await self._request(url, msgspec.json.encode(request), timeout_s))
 
-    async def digest(self, member: Server, revision: int, keys: tuple[bytes, bytes] = EVERY_KEY) -> bytes:
-        """Of that range of keys, as it was at `revision`."""
-        hasher = blake3()
-        ask = functools.partial(self._request, f"{member.etcd_url}/v3/kv/range")
-        async for pair in pairs(ask, *keys, revision):
-            hasher.update(msgspec.msgpack.encode(pair))
-        return hasher.digest()
+    def pairs(self, member: Server, revision: int, keys: tuple[bytes, bytes]) -> AsyncIterator[Pair]:
+        return pairs(functools.partial(self._request, f"{member.etcd_url}/v3/kv/range"), *keys, revision)
+
+    async def hand_lead(self, leader: Server, heir: Server) -> None:
+        heir_id = (await self.status(heir))["header"]["member_id"]
+        await self.call(leader, "maintenance/transfer-leadership", targetID=heir_id)
 
     async def barrier(self, member: Server) -> int:
         """Commit a log entry through `member`, and return the store's revision."""

@@ -30,9 +30,9 @@ import msgspec
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.etcd.admin import EtcdAdmin, Seat
+from switchback.deploy.etcd.comparing import differs, is_out_of_step
 from switchback.deploy.etcd.history import history_of, why_foreign
 from switchback.deploy.etcd.landmarks import read_landmarks
-from switchback.deploy.etcd.maintenance import differs, is_out_of_step
 from switchback.deploy.etcd.program import TIMER_SLACK_NS, environment, find_etcd
 from switchback.deploy.etcd.stalemate import goes_on_alone
 from switchback.deploy.etcd.start_order import (

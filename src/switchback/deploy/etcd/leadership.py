@@ -44,8 +44,7 @@ async def keep_lead_fit(admin: EtcdAdmin, lookout: Lookout, me: Server, members:
 
 async def _hand_over(admin: EtcdAdmin, me: Server, heir: Server) -> bool:
     try:
-        heir_id = (await admin.status(heir))["header"]["member_id"]
-        await admin.call(me, "maintenance/transfer-leadership", targetID=heir_id)
+        await admin.hand_lead(me, heir)
     except UnavailableError as error:
         log.debug("cannot hand etcd's lead to %s now: %s", heir.name, error)
         return False

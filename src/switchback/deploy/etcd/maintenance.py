@@ -11,15 +11,12 @@ from contextlib import suppress
 from typing import Any
 
 from switchback.deploy.bundle import Server
-from switchback.deploy.etcd.admin import BARRIER, EVERY_KEY, EtcdAdmin
+from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.deploy.etcd.program import QUOTA_BYTES
 from switchback.errors import UnavailableError
-from switchback.metadata.etcd import PREFIX
 
 UPKEEP_S = 5.0
 SLOW_CALL_S = 120.0
-BUSY_KEY = f"{PREFIX}time".encode()
-"""Every heartbeat writes it."""
 log = logging.getLogger(__name__)
 
 
@@ -89,35 +86,3 @@ class EtcdMaintenance:
             if alarm["alarm"] == "NOSPACE":
                 await self._admin.call(self._me, "maintenance/alarm", action="DEACTIVATE", **alarm)
         log.warning("etcd takes writes again")
-
-
-async def differs(admin: EtcdAdmin, me: Server, others: Sequence[Server]) -> bool:
-    """Whether two other members agree on the keys at one revision, and `me` does not.
-
-    etcd checks its log, but not its database, so damage there is served as if it were data.
-    """
-    return await _is_outvoted(admin, me, others, await admin.barrier(me), EVERY_KEY)
-
-
-async def is_out_of_step(admin: EtcdAdmin, me: Server, others: Sequence[Server]) -> bool:
-    """The same for one key, at the cost of three small reads.
-
-    A member that compares a damaged key applies that commit differently, and numbers all later ones wrongly.
-    """
-    revision = int((await admin.call(me, "kv/range", key=BARRIER["key"]))["header"]["revision"])
-    return await _is_outvoted(admin, me, others, revision, (BUSY_KEY, BUSY_KEY + b"\0"))
-
-
-async def _is_outvoted(
-    admin: EtcdAdmin, me: Server, others: Sequence[Server], revision: int, keys: tuple[bytes, bytes]
-) -> bool:
-    mine = await admin.digest(me, revision, keys)
-    unlike = []
-    for member in others:
-        with suppress(UnavailableError):
-            if (theirs := await admin.digest(member, revision, keys)) == mine:
-                return False
-            if theirs in unlike:
-                return True
-            unlike.append(theirs)
-    return False
