@@ -1,8 +1,12 @@
 """Out of a bucket, and into another folder of it."""
 
+import shutil
+
+import switchback
 from tests.backup.test_restore import other, sealed_everywhere, seals, traffic
 from tests.deploy.test_s3 import seaweed, shared_seaweed
 from tests.fleet.test_live import create
+from tests.waiting import until
 
 __all__ = ["other", "seaweed", "shared_seaweed"]
 
@@ -22,4 +26,32 @@ def test_a_backup_needs_nothing_of_the_bucket_that_it_came_from(seaweed, install
     install.config_path.write_bytes(other.config_path.read_bytes())
     assert seals("eviction") == before
     cli("audit", "eviction")
-    assert not list(other.data("s1").rglob("raw-*"))
+    assert {path.parent.name for path in other.data("s1").rglob("raw-*")} <= {"recent"}
+
+
+def test_a_restore_s_retention_deletes_nothing_of_the_history_before_it(seaweed, install, cli, tmp_path):
+    def keys():
+        return {item["path"] for item in objects.list().collect() if "raw/" in item["path"]}
+
+    def record():
+        with switchback.connect("c", spool_dir=tmp_path / "spool") as node:
+            node.begin().record(latency_ms=1.0)
+            assert node.flush(60)
+
+    cli("up", install.folder, "--s3", seaweed.url)
+    objects = seaweed.client(install.manifest().id)
+    record()
+    cli("backup", tmp_path / "backup")
+    record()
+    install.down()
+    before = keys()
+    shutil.move(install.folder / "data", tmp_path / "before")
+
+    cli("restore", tmp_path / "backup", install.folder)
+    (folder,) = {key.partition("raw/")[0] for key in keys() - before}
+    objects.put(unneeded := f"{folder}raw/0/{'f' * 32}", b"as from a writer that gave up")
+    cli("retention", "5s", "--force")
+    until(lambda: unneeded not in keys())
+    assert keys() >= before
+    record()
+    assert "The install is whole" in cli("wait", install.folder).stdout

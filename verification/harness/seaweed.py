@@ -1,4 +1,4 @@
-"""A real S3 server: SeaweedFS on loopback, with TLS, made-up keys, syncs on and telemetry off."""
+"""A real S3 server: SeaweedFS on loopback, with TLS, made-up keys and telemetry off."""
 
 import contextlib
 import json
@@ -20,7 +20,7 @@ from switchback.segments.s3 import check_bucket
 
 BUCKET = "segments"
 KEY_ID, SECRET = "made-up-id", "made-up-secret"
-_SET_UP = f"fs.configure -locationPrefix=/buckets/ -fsync -apply\ns3.bucket.create -name {BUCKET}\n"
+_SET_UP = f"s3.bucket.create -name {BUCKET}\n"
 _PARTS = ("master", "volume", "filer", "s3")
 
 
@@ -96,7 +96,6 @@ class Seaweed:
             self.process = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
 
     def make_bucket(self) -> None:
-        """SeaweedFS acknowledges without a sync unless it is told otherwise."""
         master, filer = (
             f"127.0.0.1:{self._ports[part]}.{self._ports[part] + len(_PARTS)}" for part in ("master", "filer")
         )

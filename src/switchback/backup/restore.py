@@ -216,7 +216,7 @@ async def _begin(target: Target, backup: Backup) -> Outcome:
             )
         # No store makes a revision each microsecond, so this is past every history that has ended by now.
         revisions_before = max(now_us, backup.snapshot.revision)
-        state = Restoration(backup=backup.id, at_us=now_us, revisions_before=revisions_before)
+        state = Restoration(backup=backup.id, at_us=now_us, revisions_before=revisions_before, apart=True)
         await target.transact(expect={CATALOG: outcome.revision_of(CATALOG)}, put=restoration_puts(state))
 
 

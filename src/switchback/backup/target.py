@@ -58,7 +58,9 @@ class Target:
         home, self._layout = self._peers[0].name, Layout.of(self._peers)
         self._transport = HttpsTransport(install.bundle(home).tls(), manifest.server_token)
         cleanup.push_async_callback(self._transport.close)
-        self._bucket: S3Segments | None = open_bucket(manifest.s3, manifest.id) if manifest.s3 else None
+        self._bucket: S3Segments | None = (
+            open_bucket(manifest.s3, manifest.id, self.transact) if manifest.s3 else None
+        )
         self._disks = RemoteSegments(home, lambda: self._peers, min(2, len(self._peers)), self._transport)
         cleanup.push_async_callback(self._disks.close)
 

@@ -21,6 +21,7 @@ from switchback.segments.replicated.inventory import INVENTORY_TIMEOUT_S, Survey
 from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.replicated.transport import Replica
 from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind, SegmentStore
+from switchback.server.catalog.restore_state import RESTORE, restoration_in
 from switchback.spans import Spans
 from switchback.wording.format import count, listed
 
@@ -123,7 +124,10 @@ async def _walk(bundle: Bundle, servers: Sequence[Server]) -> int:
     if machine.s3:
         from switchback.segments.s3 import S3Segments  # needs the `s3` extra
 
-        bucket = S3Segments(machine.s3, machine.install)
+        async def folder() -> str:
+            return restoration_in(await read(RESTORE)).bucket_folder
+
+        bucket = S3Segments(machine.s3, machine.install, folder=folder)
         return (await walk_from(logs, _ReadOnly(bucket), await bucket.listing(), read_expiry)).lost_bytes
     transport, peers = HttpsTransport(bundle.tls(), machine.server_token), peers_of(servers)
     replicas = {peer.name: transport.to(peer) for peer in peers}

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Mapping
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -34,6 +35,11 @@ class Bucket(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     @property
     def url(self) -> str:
         return f"{self.endpoint}/{self.name}{self.prefix}"
+
+    @property
+    def is_known_to_sync(self) -> bool:
+        """Amazon documents that it acknowledges only what is stored durably."""
+        return bool(_AMAZON.fullmatch(urlsplit(self.endpoint).hostname or ""))
 
     def __repr__(self) -> str:
         return f"Bucket({self.url})"

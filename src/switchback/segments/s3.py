@@ -2,12 +2,14 @@
 
 An object's name is never used for other bytes, so a request may be repeated or raced against itself, and
 one that lands after its writer gave up is only litter. The log's heads stay in the metadata, so the store
-needs no conditional write, and only expiry and `wait` list it. It must serve whatever it has acknowledged.
+needs no conditional write, and only expiry and `wait` list it. It must serve whatever it has acknowledged,
+but for the `recent` objects that a power cut can take.
 """
 
 import asyncio
 import atexit
 import contextlib
+import logging
 import math
 import os
 import random
@@ -25,6 +27,7 @@ from switchback.hedge import first_answer
 from switchback.segments import pack as packs
 from switchback.segments.bucket import Bucket
 from switchback.segments.expiry import Expiry
+from switchback.segments.recent import WRITTEN_OUT_S, RecentObjects
 from switchback.segments.replicated.disks import USUAL_BYTES_PER_S, DiskHealth
 from switchback.segments.replicated.writer import SLOWEST_BYTES_PER_S
 from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind
@@ -52,6 +55,8 @@ _PROBE_BYTES = b"Switchback writes this to test the store.\n"
 _FAILURES = (BaseError, OSError)
 _NO_USE_SINGLY = "AccessDenied", "SlowDown"
 _DELETES_AT_ONCE = 32
+_SETTLED_AT_ONCE = 8
+log = logging.getLogger(__name__)
 
 
 @atexit.register
@@ -78,14 +83,36 @@ class Listing:
 
 
 class S3Segments:
-    def __init__(self, bucket: Bucket, install: str) -> None:
+    def __init__(
+        self,
+        bucket: Bucket,
+        install: str,
+        recent: RecentObjects | None = None,
+        folder: Callable[[], Awaitable[str | None]] | None = None,
+    ) -> None:
+        """`folder` finds this history's own inside the install's, or None while that may change."""
+        self._bucket, self._install, self._find_folder = bucket, install, folder
         self._url = bucket.url
-        self._store = _open(bucket, install, timeout_s=TIMEOUT_S + packs.MAX_PACK_BYTES / SLOWEST_BYTES_PER_S)
-        self._singly = _open(bucket, install, timeout_s=2 * TIMEOUT_S, bulk_delete=False)
+        self._recent = recent
+        self._settle_at_s: dict[str, float] = {}
+        """By the name of each recent copy."""
+        self._may_have_lost = True
+        """The store has failed, or this server has started, since every copy was last compared."""
+        self._open_at(install)
         self._failure = ""
         self._written_s = -math.inf
-        self._swept = Expiry()
+        self._swept = self._expiry = Expiry()
         self._timeout = Timeout()
+
+    def _open_at(self, path: str) -> None:
+        self._store = _open(self._bucket, path, TIMEOUT_S + packs.MAX_PACK_BYTES / SLOWEST_BYTES_PER_S)
+        self._singly = _open(self._bucket, path, 2 * TIMEOUT_S, bulk_delete=False)
+
+    async def _enter_folder(self) -> None:
+        if self._find_folder and (folder := await self._find_folder()) is not None:
+            if folder and self._find_folder is not None:
+                self._open_at(f"{self._install}/{folder}")
+            self._find_folder = None
 
     async def put(
         self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
@@ -95,19 +122,15 @@ class S3Segments:
         data, refs = packs.encode(pack, 0, segments)
         if refs:
             packs.check_place(pack, refs[-1].offset, refs[-1].size)
+            await self._enter_folder()
             await self._write(key_of(pack), data)
+            await self._on_disk(lambda recent: recent.add(pack, data))
         return refs
 
     async def put_pack(self, pack: str, data: bytes, good: Spans) -> None:
         """Add the `good` frames of a backup's pack. An object of that name may have others, which stay."""
-        key = key_of(pack)
-
-        async def ask() -> bytes:
-            with _unavailable(), contextlib.suppress(FileNotFoundError):
-                return bytes(await (await self._store.get_async(key)).bytes_async())
-            return b""
-
-        before = await self._hedged(ask, len(data))
+        await self._enter_folder()
+        before = await self._read_object(key := key_of(pack), len(data))
         after = bytearray(before.ljust(len(data), b"\0"))
         for start, end in good:
             after[start:end] = data[start:end]
@@ -116,6 +139,7 @@ class S3Segments:
 
     async def get(self, ref: Ref) -> bytes:
         packs.check_place(ref.pack, ref.offset, ref.size)
+        await self._enter_folder()
         key = key_of(ref.pack)
 
         async def ask() -> bytes:
@@ -133,6 +157,7 @@ class S3Segments:
             raise UnavailableError(f"cannot read {key} from {self._url}: {error}") from error
 
     async def listing(self) -> Listing:
+        await self._enter_folder()
         sizes = {}
         try:
             async for page in self._store.list(chunk_size=1000):
@@ -143,8 +168,10 @@ class S3Segments:
 
     async def expire(self, expiry: Expiry) -> None:
         """Every server sweeps, so that none is special. They list only the folders of expired periods."""
+        self._expiry = expiry
         if expiry == self._swept or not expiry:
             return
+        await self._enter_folder()
         refusal = ""
         try:
             async with asyncio.timeout(SWEEP_TIMEOUT_S) as deadline:
@@ -166,6 +193,65 @@ class S3Segments:
                     await self._probe(_new_key(f"probes/{server}"))
             on_probe(not self._failure)
             await asyncio.sleep(PROBE_AGAIN_S if self._failure else PROBE_EVERY_S)
+
+    async def keep_settling(self) -> None:
+        while True:
+            try:
+                await self.settle(time.monotonic())
+            except (UnavailableError, OSError) as error:
+                log.debug("cannot compare the recent objects now: %s", error)
+            await asyncio.sleep(PROBE_AGAIN_S)
+
+    async def settle(self, now_s: float) -> None:
+        """Put back the recent objects that the store has lost, and drop the copies that it no longer can."""
+        if not (recent := self._recent):
+            return
+        names, later_s = await asyncio.to_thread(recent.names), now_s + WRITTEN_OUT_S
+        self._settle_at_s = due_s = {name: self._settle_at_s.get(name, later_s) for name in names}
+        compares_all, self._may_have_lost = self._may_have_lost, False
+        left = iter([name for name in names if compares_all or due_s[name] <= now_s])
+
+        async def drain() -> None:
+            for name in left:
+                if (copy := await asyncio.to_thread(recent.read, name)) and await self._put_back(*copy):
+                    del due_s[name]
+                    self._may_have_lost |= not compares_all
+                elif due_s[name] <= now_s:
+                    await asyncio.to_thread(recent.drop, name)
+
+        for error in await asyncio.gather(
+            *(drain() for _ in range(_SETTLED_AT_ONCE)), return_exceptions=True
+        ):
+            if error:
+                raise error
+
+    async def _put_back(self, pack: str, data: bytes) -> bool:
+        """Return whether that was needed. A store that has kept only an object's name fails to serve it."""
+        await self._enter_folder()
+        with contextlib.suppress(UnavailableError):
+            if self._expiry.covers(pack) or await self._read_object(key_of(pack), len(data)) == data:
+                return False
+        await self._put_object(key_of(pack), data)
+        log.warning("%s did not serve %s, so it was put there again", self._url, key_of(pack))
+        return True
+
+    async def _on_disk(self, work: Callable[[RecentObjects], None]) -> None:
+        try:
+            if self._recent:
+                await asyncio.to_thread(work, self._recent)
+        except OSError as error:
+            self._failure = f"cannot keep copies of recent objects: {error}"
+            raise UnavailableError(self._failure) from error
+
+    async def _read_object(self, key: str, size: int) -> bytes:
+        """Empty if there is none."""
+
+        async def ask() -> bytes:
+            with _unavailable(), contextlib.suppress(FileNotFoundError):
+                return bytes(await (await self._store.get_async(key)).bytes_async())
+            return b""
+
+        return await self._hedged(ask, size)
 
     def health(self) -> DiskHealth:
         return DiskHealth(
@@ -223,8 +309,10 @@ class S3Segments:
 
         async def read() -> None:
             with _unavailable():
-                await self._store.get_range_async(key, start=0, length=len(_PROBE_BYTES))
+                await store.get_range_async(key, start=0, length=len(_PROBE_BYTES))
 
+        await self._on_disk(RecentObjects.check_room)
+        store, singly = self._store, self._singly  # It may enter its folder meanwhile.
         await self._put_object(key, _PROBE_BYTES)
         try:
             await self._hedged(read, 0)
@@ -233,21 +321,23 @@ class S3Segments:
         else:
             self._failure = ""
         with contextlib.suppress(*_FAILURES):  # Only retention needs the right to delete, and it says so.
-            await asyncio.wait_for(self._singly.delete_async(key), TIMEOUT_S)
+            await asyncio.wait_for(singly.delete_async(key), TIMEOUT_S)
 
     async def _write(self, key: str, data: bytes) -> None:
         await self._put_object(key, data)
         self._failure, self._written_s = "", time.monotonic()
 
     async def _put_object(self, key: str, data: bytes) -> None:
+        store = self._store
+
         async def ask() -> None:
             with _unavailable():
-                await self._store.put_async(key, data, use_multipart=False)
+                await store.put_async(key, data, use_multipart=False)
 
         try:
             await self._hedged(ask, len(data))
         except UnavailableError as error:
-            self._failure = f"cannot write to {self._url}: {error}"
+            self._failure, self._may_have_lost = f"cannot write to {self._url}: {error}", True
             raise UnavailableError(self._failure) from error
 
 

@@ -62,7 +62,10 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         segments: DiskSegments | S3Segments
         if settings.s3:
             settings.data.mkdir(mode=0o700, parents=True, exist_ok=True)
-            segments, pack_routes = open_bucket(settings.s3, settings.install), []
+            segments, pack_routes = (
+                open_bucket(settings.s3, settings.install, meta.transact, settings.data),
+                [],
+            )
         else:
             disk = FolderDisk(settings.segments_dir)
             segments = DiskSegments(
@@ -134,6 +137,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
                 tasks.create_task(check.run())
             else:
                 tasks.create_task(segments.run(settings.name, core.health.bucket_probed))
+                tasks.create_task(segments.keep_settling())
             tasks.create_task(keeper.run(segments.expire))
             tasks.create_task(core.keep_reader_running())
             tasks.create_task(announcer.run())

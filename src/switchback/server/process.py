@@ -3,22 +3,25 @@
 import contextlib
 import os
 import socket
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from aiohttp import web
 
 from switchback.clock import ServerClock
+from switchback.log.chain import HEADS
 from switchback.metadata.etcd import EtcdMeta
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.metadata.sqlite_notes import OutsideNote
-from switchback.metadata.store import WatchedStore
+from switchback.metadata.store import Outcome, WatchedStore
 from switchback.segments.bucket import Bucket
+from switchback.segments.recent import RecentObjects
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.store import Peer, SegmentStore
-from switchback.server.catalog.restore_state import revisions_before
+from switchback.server.catalog.restore_state import RESTORE, restoration_in, revisions_before
 from switchback.server.core import Core
 from switchback.server.http import base
 from switchback.server.placement.heartbeat import Member
@@ -43,10 +46,19 @@ def identity(settings: ServerSettings) -> Member:
     )
 
 
-def open_bucket(bucket: Bucket, install: str) -> "S3Segments":
+def open_bucket(
+    bucket: Bucket, install: str, transact: Callable[..., Awaitable[Outcome]], data: Path | None = None
+) -> "S3Segments":
+    """`transact` is the metadata's. A server gives its data folder."""
     from switchback.segments.s3 import S3Segments  # needs the `s3` extra
 
-    return S3Segments(bucket, install)
+    async def folder() -> str | None:
+        """An install can take a restore until it has a log."""
+        restoration = restoration_in(outcome := await transact(read=[RESTORE, HEADS]))
+        return restoration.bucket_folder if restoration.backup or outcome.entries.keys() - {RESTORE} else None
+
+    recent = RecentObjects(data / "recent") if data and not bucket.is_known_to_sync else None
+    return S3Segments(bucket, install, recent, folder)
 
 
 class Process:
@@ -83,7 +95,7 @@ class Process:
         """For a process that does not keep the disk."""
         settings = self._settings
         if settings.s3:
-            return open_bucket(settings.s3, settings.install)
+            return open_bucket(settings.s3, settings.install, self.meta.transact, settings.data)
         segments = RemoteSegments(
             settings.name,
             self.membership.storing_peers,

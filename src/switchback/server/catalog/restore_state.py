@@ -28,6 +28,12 @@ class Restoration(msgspec.Struct, frozen=True, kw_only=True):
     """Fleet time when that began. The lost history ended no later."""
     revisions_before: int = 0
     """Added to the store's revision in grants, so that they outrank every grant of the lost history."""
+    apart: bool = False
+    """It has its own folder in a bucket, so its retention deletes nothing of the history before it."""
+
+    @property
+    def bucket_folder(self) -> str:
+        return f"restored-{self.at_us}" if self.apart else ""
 
     @property
     def is_restored(self) -> bool:
