@@ -56,6 +56,14 @@ def test_a_new_etcd_is_never_founded_while_a_member_is_absent() -> None:
     assert obstacle("a", reports({"a": EMPTY, "b": EMPTY}), "abc", None, excused="c")
 
 
+@pytest.mark.parametrize("other", [EMPTY, (1, 3)])
+def test_a_founding_is_repeated_if_a_kill_left_a_log_with_no_entry(other: tuple[int, int] | None) -> None:
+    seen = reports({"a": (0, 0), "b": EMPTY, "c": other})
+    assert [obstacle(name, seen, "abc", None) for name in "abc"] == [None] * 3
+    for unsafe in Report(disk=Disk(0, (0, 0))), Report(disk=Disk(1, (0, 0)), had_data=True):
+        assert obstacle("b", seen | {"a": unsafe}, "abc", None)
+
+
 def test_a_learner_takes_no_place_in_the_majority() -> None:
     seen = reports({"a": AHEAD, "b": COMMITTED, "c": BEHIND}, frozenset("a"))
     assert obstacle("c", seen, "abc", voters="ac") is None

@@ -92,8 +92,10 @@ def left_behind(reports: Mapping[str, Report]) -> set[str]:
 
 
 def is_new(reports: Mapping[str, Report]) -> bool:
-    """No log shows an election. Term 1 holds only the founding list of members."""
-    return all(report.disk is None or report.position[0] == 1 for report in reports.values())
+    """No log shows an election. Term 1 holds only the founding list of members, which etcd writes just after
+    it has made the log."""
+    disks = [report.disk for report in reports.values() if report.disk]
+    return all(disk.member_id and disk.position[0] <= 1 for disk in disks)
 
 
 def founding_token(reports: Mapping[str, Report]) -> str:
