@@ -56,9 +56,9 @@ evidence that it could later see tells it what happened meanwhile. And a running
   its vote back at once.
 - A second crash within those 10 s, and up to 4 s of polling, still waits. An orderly stop does not, since the launcher vacates the seat first.
 - Between the removal and the addition, two commits apart, the voters are {A, B}. A restart just then waits for C or for `recover`.
-- If C's packets vanish, the removal can stop etcd for up to 10 s. The leader holds its transport's lock until its writer to C has ended, and that may be
+- If C's packets vanish, and the launcher [cannot limit its connections](bugs/ring-of-blocked-calls.md), the removal can stop etcd for up to 10 s. The leader holds its transport's lock until its writer to C has ended, and that may be
   blocked on a full socket (seen in a dump of 3.4.23's goroutines). On a busy machine, three of four runs that looked for it had it, and the longest wait
-  for an acknowledgement was 14.3 s. Moving the lead first would not help, since the old leader's vote is needed. `test_silent_member.py` expects it.
+  for an acknowledgement was 14.3 s. Moving the lead first would not help, since the old leader's vote is needed.
 - A damaged B used to be passed over for C. Now C has no seat, so once all three answer, B starts empty in its own.
 
 ## Checks

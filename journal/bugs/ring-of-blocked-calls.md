@@ -8,6 +8,10 @@ Acknowledgements resumed at the heal, and `audit` passed.
 **Cause.** etcd loses its quorum. It seems to keep writing to the connections from before the cut, whose packets vanish with no error: when we reset them during the cut,
 it took writes again within 3 s. The simulator has no such etcd, and there the servers work through a ring of blocked calls.
 
-**Fix.** None, and none was tried. A ring that drops every packet is another matter, since no two servers can then talk at all.
+**Fix.** etcd writes on the connections that it accepts, and has no flag for their timeout. So the launcher copies its child's sockets with `pidfd_getfd`, and sets `TCP_USER_TIMEOUT`
+to 5 s. That also ends the blocked write which held up [vacating a seat](../vacant-seats.md). Restarting a member was not built, since it would wait for launchers that it cannot call.
+Nor was a proxy, which would put Python in every commit.
 
-**Test.** `test_etcd_takes_writes_though_each_server_cannot_call_the_next`, which is expected to fail.
+**What is left.** That call needs Linux 5.6, and a container's seccomp profile may forbid it. The launcher then logs so, and both faults remain. A ring that drops every packet is another matter, since no two servers can then talk at all.
+
+**Test.** `test_etcd_takes_writes_though_each_server_cannot_call_the_next`.

@@ -5,8 +5,6 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-import pytest
-
 from switchback.errors import UnavailableError
 from verification.harness import etcd, network, sandbox
 from verification.harness.servers import Servers
@@ -39,7 +37,6 @@ def outlasts_a_ring(folder):
         return any(tries(servers, RECOVERS_WITHIN_S))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd keeps writing to dead connections.")
 def test_etcd_takes_writes_though_each_server_cannot_call_the_next(tmp_path):
     result = sandbox.run("tests.deploy.test_ring", tmp_path)
     result.check_returncode()

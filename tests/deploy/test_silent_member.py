@@ -7,8 +7,6 @@ from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
-import pytest
-
 from switchback.deploy.etcd.vacancy import DEAD_AFTER_S
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
@@ -48,7 +46,6 @@ def longest_pause_s(folder):
     return max(later - earlier for earlier, later in pairwise(commits_s))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd waits for a write to a dead connection.")
 def test_etcd_commits_while_a_silent_member_s_seat_is_vacated(tmp_path):
     result = sandbox.run("tests.deploy.test_silent_member", tmp_path)
     result.check_returncode()

@@ -34,6 +34,7 @@ from switchback.deploy.etcd.comparing import differs, is_out_of_step
 from switchback.deploy.etcd.history import history_of, why_foreign
 from switchback.deploy.etcd.landmarks import read_landmarks
 from switchback.deploy.etcd.program import TIMER_SLACK_NS, environment, find_etcd
+from switchback.deploy.etcd.sockets import limit_silence
 from switchback.deploy.etcd.stalemate import goes_on_alone
 from switchback.deploy.etcd.start_order import (
     Report,
@@ -315,7 +316,10 @@ class Guard:
         began_s = time.monotonic()
         async with child(command, grace_s=2.0, env=environment(), timer_slack_ns=TIMER_SLACK_NS) as process:
             ending = await first(
-                process.wait(), displaced(self._data_dir / "member"), self._watch(), self._stalemate()
+                process.wait(),
+                displaced(self._data_dir / "member"),
+                self._watch(process.pid),
+                self._stalemate(),
             )
         if isinstance(ending, Start):
             return await self._run_etcd(ending)
@@ -354,9 +358,13 @@ class Guard:
             else:
                 self._data_dir.rename(self._old_data_dir)
 
-    async def _watch(self) -> Literal["unfit"]:
+    async def _watch(self, pid: int) -> Literal["unfit"]:
         """Return only if this member should be replaced."""
         await first(self._catch_up(), self._left_behind())
+        try:
+            limit_silence(pid, self._me.port + 4)
+        except OSError as error:
+            log.info("etcd will be slow to give up a dead connection: %s", error)
         await first(self._compare(differs, COMPARE_S), self._compare(is_out_of_step, COMPARE_ONE_KEY_S))
         return "unfit"
 
