@@ -162,11 +162,13 @@ async def test_a_log_that_disagrees_with_its_reports_is_not_exported(store, a, t
         await exported(store, a.scan("export", late={0: 1}), tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="The end says which rows to hold back.")
 async def test_sound_blocks_are_exported_though_the_end_of_the_log_is_lost(store, a, tmp_path):
     await a.run(6)
     store.hidden.add(a.log.head.tail)
     assert (await exported(store, a.scan("export", blocks=range(1)), tmp_path))[0].measurements == 8
+    done, rows = await exported(store, a.scan("export"), tmp_path / "all")
+    assert done.unread and done.blocks == 6 and 8 <= done.held_back == len(rows) < 48
+    assert [row[-1] for row in documented_check(tmp_path / "all")] == [True] * (len(rows) // 8)
 
 
 async def test_a_block_that_a_restore_lost_stays_held_back(store, a, tmp_path):

@@ -137,7 +137,7 @@ def export(name: str, folder: Path, clusters: tuple[str, ...], block: int | None
             say(f"An earlier export had measurements that this one lacks. It is now in {earlier_dir}.")
         _print_expired(expired, "have no new rows in raw/" if carried else "have no rows in raw/")
     if unread := "".join(f"\n  {each.cluster}: {each.unread}" for each in exports if each.unread):
-        raise UnavailableError(f"The sealed blocks are exported, but not all rows of the lost ones.{unread}")
+        raise UnavailableError(f"The seals are exported, but some rows cannot be read.{unread}")
 
 
 def _print_expired(expired: list[Expired], consequence: str) -> None:

@@ -7,7 +7,8 @@ of a cluster's shards are read one after another. Earlier releases let late rows
 whose seal is then flagged as expired.
 
 A block that a restore lost has no seal, but the measurements that the backup had of it are exported too.
-A backup may lack some for good, so a failure to read them is reported beside the files.
+A backup may lack some for good, so a failure to read them is reported beside the files. So is a log
+whose end is lost. Only that tells which other blocks are open, so all of theirs is then held back.
 """
 
 import io
@@ -18,6 +19,7 @@ from typing import Any, Literal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 from switchback.api.scans import PARQUET_OPTIONS, Chunk, Event, Exported, Progress
 from switchback.errors import FormatError, UnavailableError
@@ -26,7 +28,8 @@ from switchback.ledger.lost import first_open
 from switchback.ledger.records import Deliver, Join, Open, PartClosed, Rewind, Sealed, Upgrade
 from switchback.ledger.refold import doubt_edges_us
 from switchback.ledger.rewind import UNNOTICED_US
-from switchback.log.chain import open_plans, read_ledger, read_since, read_tail
+from switchback.ledger.shards import FIRST
+from switchback.log.chain import open_plans, read_chapter, read_ledger, read_since, read_tail
 from switchback.log.expiry import Stretch, whole_stretches
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import BlockPlan
@@ -71,9 +74,17 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
     plans: dict[int, BlockPlan] = {}
     doubts: dict[str, dict[int, list[int]]] = {start: {} for start in scan.heads}
     counted = 0
+    unread, first_unread = None, sys.maxsize
+    try:
+        others_open_us = await _others_open_us(store, scan)
+    except UnavailableError as error:
+        unread, others_open_us = str(error), 0
+        scan, first_unread = await _without_lost_ends(store, scan)
     parts, stretches, expired = await unexpired(store, scan)
     for part in parts:
         async for seal in published_seals(store, part):
+            if seal.plan.block >= first_unread:
+                continue
             plans[seal.plan.block] = seal.plan
             shared = doubt_edges_us(seal.doubts)
             for start, own in doubts.items():
@@ -81,7 +92,7 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
             counted += sum(seal.counts.values())
     late_in = await late_by_shard(store, scan)
 
-    unsealed_us = [*scan.lost_spans_us, (await _others_open_us(store, scan), sys.maxsize)]
+    unsealed_us = [*scan.lost_spans_us, (others_open_us, sys.maxsize)]
     rows = RawRows(scan.history, scan.cluster, plans, unsealed_us)
     raw = _ParquetStream("raw", rows.schema, **rows.parquet_options)
     late = 0
@@ -92,14 +103,13 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
             for chunk in raw.write(rows.take()):
                 yield chunk
             yield Progress(rows.count)
-        if len(some) > 1:
+        if len(some) > 1 or unread:
             late = min(late, rows.late)
     if (rows.counted, rows.late) != (counted, late):
         raise FormatError(
             f"The log of {scan.cluster} has {rows.counted:,} counted and {rows.late:,} late measurements, "
             f"but its reports say {counted:,} and {late:,}. Run `switchback audit`."
         )
-    unread = None
     if loss := _loss_of(scan):
         lost_plans, restored_us = loss
         others_us = Counter(unsealed_us) - Counter(filter(None, [scan.history.lost_span_us(scan.cluster)]))
@@ -132,9 +142,25 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
 
 
 async def _others_open_us(store: SegmentStore, scan: Scan) -> int:
-    """The start of the cluster's first unsealed block in any other experiment."""
+    """The start of the cluster's first unsealed block in any other experiment. It reads every log's end."""
+    for head in scan.others.values():
+        await read_tail(store, head)
     plans = await open_plans(store, scan.cluster, scan.head, await read_tail(store, scan.head))
     return min((p.start_us for p in plans if p.experiment != scan.history.name), default=sys.maxsize)
+
+
+async def _without_lost_ends(store: SegmentStore, scan: Scan) -> tuple[Scan, int]:
+    """Each log whose end cannot be read stops at its checkpoint. With the first block that this cuts."""
+    heads, first_cut = scan.heads, sys.maxsize
+    for start, head in scan.heads.items():
+        try:
+            await read_tail(store, head)
+        except UnavailableError:
+            ledger = await read_ledger(store, scan.cluster, head.checkpoint)
+            steps = (await read_chapter(store, head.checkpoint)).segments if head.checkpoint else []
+            heads[start] = replace(head, tail=steps[-1] if steps else None)
+            first_cut = min(first_cut, first_open(ledger, scan.history.name))
+    return replace(scan, head=heads.pop(FIRST), others=heads), first_cut
 
 
 async def _gather(
