@@ -32,7 +32,7 @@ expiries move back too, or else a rotated token would work again. It is refused 
 | Option | Outcome |
 |---|---|
 | Limit the sum of automatic jumps | Not built. One jump within the limit still starts a waiting experiment early. |
-| A node refuses to be set back | Not built. It cannot tell a server's pause from a leap of its own clock, and would serve control for as long as that leap. |
+| A node keeps its own time | Not built. It cannot tell a server's pause from a leap of its own clock, and would serve control for as long as that leap. |
 | Enough nodes outvote the servers | Not built. One node credential could then end every experiment. |
 | The door takes a node's time from its first Ping after a pause | 20 of 24 simulated pauses still set nodes back. A Ping that waited out the pause shows only part of it. The door now makes that node call again, which left 6. |
 | Only the keeper watches for a step of the wall clocks | Those 6: a follower had no earlier reading to compare. Every server now watches. |
@@ -44,5 +44,7 @@ expiries move back too, or else a rotated token would work again. It is refused 
 
 ## What is left
 
-- A lone server whose wall clock stood still too sets its nodes back, as does a pause of under a second.
+- Servers whose wall clocks stood still too set their nodes back, as does a pause of under a second. No rule could keep the true time: nodes whose clocks all leap send the same bytes.
+  But a node now confirms no block that it had passed, so none runs twice. It serves control until the time is back there, for at most a lease. A node whose own clock leapt pays the same.
+  Noting that only at a clear step back failed, since a Ping that waited out the pause hides the step. A node that starts meanwhile has passed nothing, and follows the servers.
 - A leap of under half a second is given to nodes until the servers' next vote, within a second. With the third server down, one of about a second wins that vote.

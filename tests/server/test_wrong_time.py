@@ -5,9 +5,11 @@ import asyncio
 import pytest
 
 from switchback.clock import Fix, Interval
+from switchback.node.stamper import due
 from switchback.server.time_start import Start
 from switchback.server.time_state import Moment, TimeState
 from switchback.server.time_walls import FURTHEST_US, Walls
+from switchback.wire.stamp import Status
 from tests.server.clients import CLUSTER
 from tests.server.test_fleet_time import errors_us
 from tests.server.test_time_under_faults import serving
@@ -55,11 +57,29 @@ async def test_a_server_that_was_paused_does_not_make_a_node_sure_of_a_time_that
     assert max(map(abs, errors_us(world))) < 100_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nodes alone do not outvote the servers.")
+@pytest.mark.parametrize("servers", [1, 3])
+@pytest.mark.parametrize("pause_s", [6, 20, 200])
 @simulated
-async def test_nodes_are_not_set_back_by_a_lone_server_whose_wall_clock_stood_still_too():
-    world = await after_a_pause_of_all(1, 20, stops_wall=True)
-    assert await worst_node_error_us(world, 20) < 100_000
+async def test_no_block_runs_twice_though_the_servers_wall_clocks_stood_still_too(servers, pause_s):
+    world = await after_a_pause_of_all(servers, 0)
+    confirmed = {node: [] for node in world.nodes}
+
+    async def watch(seconds):
+        for _ in range(seconds * 10):
+            await asyncio.sleep(0.1)
+            for node, blocks in confirmed.items():
+                stamp = due(node.stream.grant_state, node.clock.monotonic_us())[0]["alpha"].stamp
+                blocks += [stamp.block] if stamp and stamp.status is Status.CONFIRMED else []
+
+    for machine in world.install.machines.values():
+        machine.server.process.pause()
+    await watch(pause_s)
+    for machine in world.install.machines.values():
+        machine.clock.hold_back(pause_s * S)
+        machine.server.process.resume()
+    reached = max(map(max, confirmed.values()))
+    await watch(pause_s + 20)
+    assert all(blocks == sorted(blocks) and blocks[-1] > reached + 2 for blocks in confirmed.values())
 
 
 @pytest.mark.parametrize("servers", [1, 3])

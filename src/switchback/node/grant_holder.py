@@ -7,7 +7,7 @@ from switchback.node.halt_file import halted
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.link import Link
 from switchback.node.spool.spool import Spool
-from switchback.node.stamper import GrantState
+from switchback.node.stamper import GrantState, begun_us
 from switchback.wire.messages import Grant
 
 
@@ -19,6 +19,8 @@ class GrantHolder:
         self.halted_here = False
         self._halts_heard_us: dict[str, int] = {}
         self._clock = link_config.clock
+        self._passed_us = 0
+        """Blocks that end by then had ended here before the time was put back."""
 
     @property
     def clock(self) -> Clock:
@@ -38,8 +40,16 @@ class GrantHolder:
         return tuple(name for name, heard_us in self._halts_heard_us.items() if heard_us <= by_us)
 
     def on_fix(self, fix: Fix) -> None:
+        """A node cannot tell a leap of its clocks from a pause of the servers'. So it repeats no block."""
         self.spool.progress.offset_us = fix.offset_us
-        self._learn(self.grant_state._replace(fix=fix, may_lag_us=self.link.fix_keeper.may_lag_us))
+        if old := self.grant_state.fix:
+            for grant in self.grant_state.experiments:
+                reached_us = min(old.at(fix.monotonic_us).low_us, fix.then.low_us + grant.lease_us)
+                self._passed_us = max(self._passed_us, begun_us(grant, reached_us))
+        may_lag_us = max(self.link.fix_keeper.may_lag_us, self._passed_us - fix.then.high_us)
+        if self._passed_us <= fix.then.low_us:  # Or it would outlast a date that is put right.
+            self._passed_us = 0
+        self._learn(self.grant_state._replace(fix=fix, may_lag_us=may_lag_us))
 
     def on_grant(self, grant: Grant) -> None:
         self.spool.see_grants(grant.experiments)

@@ -39,7 +39,7 @@ class GrantState(NamedTuple):
     applied: Mapping[str, Choice | Status] | None = None
     """What the flip callback last did for each experiment. None if the node has no callback."""
     may_lag_us: int = 0
-    """Fleet time has just been put back, so it may yet turn out to be this much later than `fix` says."""
+    """Fleet time has been put back, so it may yet turn out to be this much later than `fix` says."""
 
 
 def due(grant_state: GrantState, monotonic_us: int) -> tuple[dict[str, Decision], int]:
@@ -101,6 +101,14 @@ def is_over(grant: ExperimentGrant, instant_us: int) -> bool:
     last = grant.runs[-1]
     end_us = grant.start_us + (last.first_block + len(last.arms)) * grant.block_us
     return end_us < min(grant.expires_us, instant_us)
+
+
+def begun_us(grant: ExperimentGrant, instant_us: int) -> int:
+    """The start of the last block that the grant can have confirmed by then. 0 if it runs none."""
+    instant_us = min(instant_us, grant.expires_us - 1)
+    if not grant.runs or grant.halted or instant_us < grant.start_us or is_over(grant, instant_us):
+        return 0
+    return instant_us + to_next_edge_us(grant, instant_us) - grant.block_us
 
 
 def to_next_edge_us(grant: ExperimentGrant, instant_us: int) -> int:
