@@ -1,0 +1,26 @@
+"""What a target is owed after a restore, though the backup knew of no agent for it. No I/O."""
+
+from collections.abc import Collection
+
+from switchback.agent.targets.pending import PendingRestore
+from switchback.agent.targets.state import State
+from switchback.agent.targets.target import among
+from switchback.wire.messages import Grant
+from switchback.wire.vouch import CacheState
+
+
+def owing_for_cut_short(
+    state: State, settings: Collection[str], grant: Grant, last: CacheState | None
+) -> State:
+    """An experiment that began before the install was opened came from a backup, and may have driven it.
+
+    Only its first agent since then presumes that. A halted experiment leaves the grants with its leases.
+    """
+    owed = PendingRestore()
+    for experiment in grant.experiments:
+        if experiment.halted and max(experiment.start_us, last.at_us if last else 0) < (grant.opening or 0):
+            for control, treatment in (run.settings for run in experiment.runs):
+                changed = {name for name in among(settings, treatment) if treatment[name] != control[name]}
+                owed = owed.adding(among(changed, control), [treatment])
+    both = state.pending.merged(owed.keeping(owed.control.keys() - state.pending.control.keys()))
+    return state.inheriting(both, both.movable - state.pending.movable) if owed else state
