@@ -12,6 +12,7 @@ import pytest
 from switchback.deploy import rotation
 from switchback.deploy.admission import write_admitted
 from switchback.deploy.certificates import issue, issue_for_agents, new_authority
+from switchback.deploy.etcd import guard
 from switchback.deploy.install import Install
 from switchback.deploy.kubernetes import fitted, secrets_of, servers_of
 from switchback.deploy.machines import make_bundles, parse_server
@@ -133,3 +134,14 @@ async def test_a_member_that_still_shows_the_operator_s_certificate_is_let_in(tm
         serving.load_cert_chain(tmp_path / "shown")
         await asyncio.to_thread(write_admitted, bundle := install.bundle("s2"))
     assert bundle.admitted_file.read_text() == manifest.private_authority + own.certificate * is_old
+
+
+async def test_a_member_that_failed_looks_again_for_those_of_an_earlier_release(tmp_path, monkeypatch):
+    make_bundles(install := Install(tmp_path / "prod"), SERVERS)
+    member, looks = guard.Guard(install.bundle(SERVERS[0].name), tmp_path / "etcd", "127.0.0.1", None), []
+    monkeypatch.setattr(guard, "write_admitted", looks.append)
+    monkeypatch.setattr(member, "_quorum_at", lambda _: asyncio.Event().wait())
+    monkeypatch.setattr(member, "_turn", lambda: asyncio.sleep(0, guard.Start()))
+    for member._failures in 0, 1:
+        await member._permission()
+        assert len(looks) == member._failures

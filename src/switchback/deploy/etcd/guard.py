@@ -27,6 +27,7 @@ from typing import Any, Literal, NamedTuple, NoReturn
 
 import msgspec
 
+from switchback.deploy.admission import write_admitted
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.etcd.admin import EtcdAdmin, Seat
@@ -190,6 +191,8 @@ class Guard:
 
     async def _permission(self) -> Start:
         await self._find_etcd()
+        if self._failures:  # A member of an earlier release may have been out of reach at the last look.
+            await asyncio.to_thread(write_admitted, self._bundle)
         way: Server | Start = await first(*map(self._quorum_at, self._others), self._turn())
         return way if isinstance(way, Start) else await self._rejoin(way)
 
