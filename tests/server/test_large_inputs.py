@@ -51,6 +51,7 @@ def test_an_assignment_of_any_number_of_clusters_fits_one_transaction():
 async def test_clusters_that_the_assignment_has_no_room_for_seal_and_fail_over(monkeypatch):
     for module in assigner, heartbeat_loop, owned_shards:
         monkeypatch.setattr(module, "MAX_SHARDS", 4)
+        monkeypatch.setattr(module, "SPARE_SHARDS", 0)
     monkeypatch.setattr(assigner, "_MOST_IDLE", 2)
     world = await started(3)
     clusters = [f"cache-{number:02}" for number in range(12)]
@@ -208,7 +209,6 @@ def test_status_says_when_no_shard_is_left():
     assert "4,096" in next(of_shard_limit(shards)).text and not list(of_shard_limit(shards - {"0"}))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The limit is the install's alone.")
 @simulated
 async def test_one_credential_s_clusters_leave_a_shard_for_another_s(monkeypatch):
     monkeypatch.setattr(owned_shards, "MAX_SHARDS", 4)
@@ -220,3 +220,15 @@ async def test_one_credential_s_clusters_leave_a_shard_for_another_s(monkeypatch
     await asyncio.sleep(5)
     (client := await RawClient.connect(world)).hello(cluster="a-new", token="other")
     assert not isinstance(answer := await client.next(), Refuse), answer
+    (client := await RawClient.connect(world)).hello(cluster="b-new")
+    assert (await client.next()).code == "limit"
+
+
+def test_a_heartbeat_with_every_spare_shard_fits_one_transaction():
+    count = owned_shards.MAX_SHARDS + owned_shards.SPARE_SHARDS
+    servers = Servers(3, 2, {f"{number}".ljust(128, "x"): 1 for number in range(count)})
+    servers.assignment = msgspec.structs.replace(
+        servers.assignment, owners=dict.fromkeys(servers.streams, "s" * 32 + "/16")
+    )
+    heartbeat = servers.heartbeat("s" * 32, lambda: 1000)
+    assert len(heartbeat.loads) == count and len(msgspec.msgpack.encode(heartbeat)) < MAX_TRANSACTION_BYTES

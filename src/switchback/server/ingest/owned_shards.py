@@ -3,10 +3,12 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from fnmatch import fnmatchcase
 
 from msgspec.structs import replace
 
 from switchback.clock import Clock
+from switchback.ledger.shards import cluster_of
 from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
@@ -14,7 +16,7 @@ from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest.feeds import Line
 from switchback.server.ingest.owned_shard import OwnedShard, Stage
 from switchback.server.ingest.pace import Pace
-from switchback.server.placement.assignment import MAX_SHARDS
+from switchback.server.placement.assignment import MAX_SHARDS, SPARE_SHARDS
 from switchback.server.placement.briefing import Report
 from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat import ShardLoad
@@ -153,8 +155,22 @@ class OwnedShards:
 
     def _has_room_for(self, cluster: str) -> bool:
         listed = {name for name, shard in self.shards.items() if self._is_listed(shard)}
-        named = self._membership.assignment.owners
-        return len(listed | named.keys()) < MAX_SHARDS or cluster in self.catalog.clusters()
+        shards = listed | self._membership.assignment.owners.keys()
+        if len(shards) < MAX_SHARDS or cluster in self.catalog.clusters():
+            return True
+        return len(shards) < MAX_SHARDS + SPARE_SHARDS and self._is_set_apart(cluster, shards)
+
+    def _is_set_apart(self, cluster: str, shards: set[str]) -> bool:
+        """Whether a credential is for it and not for most of those, or the reverse. A sample will do."""
+        sample = [cluster_of(shard) for shard in sorted(shards)[:: 1 + len(shards) // 32]]
+
+        def reaches(patterns: tuple[str, ...], name: str) -> bool:
+            return any(fnmatchcase(name, pattern) for pattern in patterns)
+
+        return any(
+            reaches(patterns, cluster) != (2 * sum(reaches(patterns, each) for each in sample) > len(sample))
+            for patterns in {each.clusters for each in self.catalog.access.credentials.values()}
+        )
 
     def _open(self, name: str) -> None:
         self.shards[name] = shard = OwnedShard(name, self)

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from switchback.clock import SECOND_US
 from switchback.ledger.shards import cluster_of
 from switchback.schedule.versions import History
-from switchback.server.placement.assignment import MAX_SHARDS, Assignment
+from switchback.server.placement.assignment import MAX_SHARDS, SPARE_SHARDS, Assignment
 from switchback.server.placement.formats import left_behind
 from switchback.server.placement.health import HEARTBEAT_US
 from switchback.server.placement.heartbeat import Heartbeat, Member, ShardLoad
@@ -273,7 +273,7 @@ def _shards(
         return wanted
     shards = set(split)
     busy = {shard for shard in wanted if known.get(shard, _UNKNOWN).streams}
-    for some, most in (busy, MAX_SHARDS), (wanted, _MOST_IDLE):
+    for some, most in (busy, MAX_SHARDS + SPARE_SHARDS), (wanted, _MOST_IDLE):
         in_order = sorted(some - shards, key=lambda shard: (shard not in last.owners, shard))
         shards.update(in_order[: max(0, most - len(shards))])
     return shards

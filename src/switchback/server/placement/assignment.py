@@ -19,8 +19,9 @@ from switchback.wire.messages import Hello
 
 ASSIGNMENT = "assignment"
 MAX_SHARDS = 4096
-"""An assignment or a heartbeat names no more. Past this, no shard is opened for a cluster that only a node
-has named."""
+"""Past this, no shard is opened for a cluster that only a node has named, but for the spare ones."""
+SPARE_SHARDS = 256
+"""For other credentials than one that has taken the rest. No assignment or heartbeat names more."""
 
 
 class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):

@@ -26,7 +26,13 @@ from switchback.server.catalog.catalog import Catalog, CatalogRead
 from switchback.server.catalog.restore_state import CATALOG
 from switchback.server.fleet_time import SET_BACK, TIME_KEYS, FleetTime
 from switchback.server.placement.assigner import Assigner, is_sealing
-from switchback.server.placement.assignment import ASSIGNMENT, MAX_SHARDS, Assignment, decode_assignment
+from switchback.server.placement.assignment import (
+    ASSIGNMENT,
+    MAX_SHARDS,
+    SPARE_SHARDS,
+    Assignment,
+    decode_assignment,
+)
 from switchback.server.placement.formats import FormatGate
 from switchback.server.placement.health import HEARTBEAT_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import SERVERS, Heartbeat, decode_heartbeat
@@ -230,7 +236,7 @@ class HeartbeatLoop:
             since_revision=self._since_revision if self._gate.is_open else 0,
             has_time=now is not None and self._since_revision > 0,
             able=any(owner.able for owner in owners),
-            loads=dict(islice(loads.items(), MAX_SHARDS)),
+            loads=dict(islice(loads.items(), MAX_SHARDS + SPARE_SHARDS)),
             at_us=now and now.middle_us,
             bookmark=self._time.bookmark(),
             owners=owners if self._gate.is_open else (),

@@ -132,7 +132,7 @@ def _problems(catalog: Catalog, reports: Sequence[SelfReport], served: set[str])
 def of_shard_limit(shards: set[str]) -> Iterator[Concern]:
     if len(shards) >= MAX_SHARDS:
         text = (
-            f"This install has {MAX_SHARDS:,} shards, the limit, so it refuses the nodes of a new cluster "
+            f"This install has {MAX_SHARDS:,} shards, the limit, so it may refuse the nodes of a new cluster "
             "that has no experiment. Stop any apps that give each machine a cluster of its own, or revoke "
             "their credential."
         )
