@@ -1,15 +1,17 @@
 """Changes to what is trusted, and long lists of authorities."""
 
 import asyncio
+import contextlib
 import ssl
 import threading
 from contextlib import suppress
 from socket import create_server
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
-from switchback.deploy import rotation
+from switchback.deploy import launcher, rotation
 from switchback.deploy.admission import write_admitted
 from switchback.deploy.certificates import issue, issue_for_agents, new_authority
 from switchback.deploy.etcd import guard
@@ -145,3 +147,30 @@ async def test_a_member_that_failed_looks_again_for_those_of_an_earlier_release(
     for member._failures in 0, 1:
         await member._permission()
         assert len(looks) == member._failures
+
+
+async def test_a_server_stops_while_its_certificate_has_expired(tmp_path, monkeypatch):
+    make_bundles(install := Install(tmp_path / "prod"), SERVERS)
+    bundle, events = install.bundle(SERVERS[0].name), []
+    for link in bundle.own_files:
+        link.symlink_to(bundle.identity_file)
+
+    @contextlib.asynccontextmanager
+    async def server(*_, **__):
+        events.append("started")
+        monkeypatch.setattr(launcher, "time", SimpleNamespace(time=lambda: 1e12, monotonic=lambda: 0))
+        yield SimpleNamespace(wait=asyncio.Event().wait)
+        events.append("stopped")
+
+    async def renewed():
+        if "stopped" in events:
+            raise EOFError
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(launcher, "child", server)
+    monkeypatch.setattr(launcher, "RENEWAL_POLL_S", 0)
+    machine = launcher.Launcher(bundle, tmp_path / "data", "127.0.0.1")
+    machine._renewed, machine._let_serve = renewed, lambda *_: asyncio.Event().wait()
+    with pytest.raises(EOFError):
+        await asyncio.wait_for(machine._keep_server(None), 60)
+    assert events == ["started", "stopped"]
