@@ -11,6 +11,7 @@ import pytest
 from switchback.agent.targets.keeper import Keeper
 from switchback.agent.targets.observer import digest_of
 from switchback.agent.targets.state import State
+from switchback.agent.targets.target import Reading
 from switchback.clock import SECOND_US as S
 from switchback.clock import Interval
 from switchback.wire.vouch import CacheState
@@ -67,6 +68,16 @@ def test_a_later_agent_s_word_that_control_is_back_outranks_an_old_folder(later_
     keeper = Keeper(Mock(owed_age_us=lambda: 60 * S, owed_by=lambda: 7), stream, ON_TREATMENT, 8)
     state = keeper.inherit(State().inheriting(ON_TREATMENT, ON_TREATMENT.movable), None)
     assert bool(state.pending) == is_owed
+
+
+async def test_a_restart_is_no_move_though_the_folder_was_written_before_the_ledger_answered():
+    last = CacheState(0, pending_restore=ON_TREATMENT.encode())
+    folder = Mock(owed_age_us=lambda: 2 * S, owed_by=int)
+    keeper = Keeper(folder, Mock(first_state=last, now=lambda: Interval(60 * S, 60 * S)), ON_TREATMENT, 8)
+    reading = Reading({}, instance="second", uptime_us=10 * S)
+    assert keeper.has_moved_from("first", reading)
+    await keeper.write(ON_TREATMENT.after(None, reading))
+    assert not keeper.has_moved_from("first", reading)
 
 
 def test_a_cache_that_was_retired_on_treatment_is_restored_from_its_folder(rig, cache):

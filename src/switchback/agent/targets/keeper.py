@@ -28,6 +28,8 @@ class Keeper:
         self._agent = agent
         self._found_on, self._found_by = found.instance, state_dir.owed_by()
         self._written = self._recorded = PendingRestore()
+        self._has_written = False
+        """The folder's age then says nothing of the server that it had."""
 
     def inherit(self, state: State, reading: Reading | None) -> State:
         """The ledger knows what the last agent left pending, even if its folder was lost with it."""
@@ -56,7 +58,7 @@ class Keeper:
             return False
         if last and now and last.instance == digest_of(instance):
             return is_another_server(instance, reading, now.high_us - last.at_us)
-        age_us = self._state_dir.owed_age_us()
+        age_us = 0 if self._has_written else self._state_dir.owed_age_us()
         return instance == self._found_on and age_us > 0 and is_another_server(instance, reading, age_us)
 
     def recorded(self, pending: PendingRestore) -> PendingRestore:
@@ -78,5 +80,5 @@ class Keeper:
                 await asyncio.to_thread(self._state_dir.owe, pending, agent)
             except OSError as error:
                 return f"Cannot write down the control to restore: {error.strerror}"
-            self._written = pending
+            self._written, self._has_written = pending, True
         return ""
