@@ -6,21 +6,37 @@
 
 **Cause.** Each request was taken for a piece of evidence, and each batch for a stray value.
 
-**Fix.** The share p of control's looks that are empty says that a look holds about -ln(p) lumps, and evidence is counted in those. Our first version took one outage on control for lumps, and another model tester showed that it then missed fifty times the failures. So a metric whose other looks are mostly steady has none.
+**Fix.** The running totals have each metric's sum of squares, from the histogram that the fold keeps anyway. A look's squares over its total are the size of its lumps, if that is ten times its mean.
+Evidence is counted in the middle size of the last twelve looks. An agent spreads a counter's increase over all its rows, so there the size comes from the leaps between looks.
 
-These are false suspensions with 1,000 requests a look, and a lump in every 300, 700, 1,500 and 5,000:
+These are false suspensions in 20 runs, with 1,000 requests a look, and a lump in every 100, 300, 700, 1,500 and 5,000. The first rule guessed the lumps of a good thing from its share of empty looks.
 
-| Set-up | Before | After |
+| Set-up | First rule | Squares |
 |---|---|---|
-| No limit, after 2 minutes of control (20 runs) | 0, 3, 5, 4 | 0, 0, 0, 0 |
-| A limit at half of the mean, the same | 10, 18, 19, 20 | 7, 2, 0, 5 |
-| That limit, after 20 minutes of control (6 runs) | 4, 6, 6, 6 | 0, 0, 0, 0 |
-| That limit, beginning on treatment (20 runs) | 3, 11, 17, 19 | 3, 8, 11, 13 |
+| Revenue, after 2 minutes of control | 0, 0, 0, 1, 0 | 0, 0, 0, 1, 0 |
+| With a limit at half of the mean | 0, 4, 0, 1, 4 | 0, 0, 0, 1, 3 |
+| Revenue, beginning on treatment, with 10 minutes before | 0, 1, 9, 20, 20 | 0, 0, 0, 0, 7 |
+| With that limit | 0, 2, 14, 20, 20 | 0, 0, 1, 2, 9 |
+| A cost, after 2 minutes of control | 2, 0, 6, 12, 7 | 0, 0, 0, 0, 0 |
+| With a limit at twice the mean | 2, 0, 6, 12, 11 | 0, 0, 0, 0, 0 |
+| A cost, beginning on treatment, with 10 minutes before | 0, 0, 0, 4, 3 | 0, 0, 0, 2, 0 |
+| With that limit | 0, 0, 2, 8, 8 | 0, 0, 2, 3, 0 |
 
-So it is only partly fixed. On real servers, 5 of the tester's 8 batched runs are still suspended, all in their first 40 s.
+Spread by an agent, at one in 1,500, a cost went from 18 runs of 30 to none, and revenue from none to 1.
 
-The cost is time. At one lump in 1,500, the loss of all revenue breaks a limit after about 5 minutes, where it took under one.
+The cost is time. At one lump in 1,500, the loss of all revenue is suspended after about ten minutes, under either rule. Ten times the cost takes 35 s.
 
-For a metric that should be low, the same rule gave no gain (20 false suspensions in 30, against 18): its usual level is learned as 0, and a spell that drains slowly is never learned from. So it is not applied there. `WILD`, `ERRATIC_FACTOR`, `PLAIN_EVENTS` and `LEAST_GAP` all remain, and `STEADY` is new. A sum of squares in the running totals would measure the noise, and might replace them.
+**What failed.** We or a model tester broke each of these.
 
-**Test.** `test_a_mean_that_is_nearly_always_zero_suspends_nothing`, `test_a_mean_that_comes_in_batches_breaks_no_limit_that_it_keeps` and `test_an_outage_on_control_does_not_make_a_success_rate_pass_for_lumps`. `test_a_cost_that_is_nearly_always_zero_suspends_nothing` and `test_lumps_break_no_limit_in_a_run_that_begins_on_treatment` are expected to fail.
+| Version | What went wrong |
+|---|---|
+| The third largest of the twelve sizes | Three stray values disabled a limit. |
+| Every look counts only as many events as it has lumps | Rare timeouts under treatment alone were never suspended. Now control must have had such looks, or the metric a look of zeros. |
+| Any spread among a look's values | Caches of unequal load hid a fall in their hit rate. A ratio now counts only what its denominators cannot explain. |
+
+`STEADY` is gone. Without `WILD` or `PLAIN_EVENTS`, one stray value blinds the watch again. No test of stray values fails without `ERRATIC_FACTOR` or `LEAST_GAP`, but they are for
+swings between looks and limits near the usual level, which squares do not measure. So those four remain.
+
+**What is left.** A good thing whose first two looks are empty sends the numbers of a total failure, which a limit must stop in 20 s. It is suspended, and resumes. That no longer takes the shortcut to a halt.
+
+**Tests.** Those on lumps, batches and timeouts in `tests/halting/test_blind_spots.py`. `test_lumps_break_no_limit_in_a_run_that_begins_on_treatment` is expected to fail.

@@ -11,7 +11,7 @@ after 75 s, which a limit needs to show that it was broken from the start. That 
 block. The time before the start is read again after 15 s, so nodes that are a few seconds older than the experiment are spared. On a real server, five times the latency ran for
 116 s in all, where it ran for the hour.
 
-**What failed.** Leaving the two minutes to the usual learning. They were averaged with treatment's 75 s, and threefold harm stayed under the bar. In its first two minutes, control now need only be better.
+**What failed.** Leaving the two minutes to the usual learning. They were averaged with treatment's 75 s, and threefold harm stayed under the bar. Control is now compared with treatment's own level.
 
 **Cost.** A sound run that begins so shows one suspension, and can lose its first pair. Four tests of such runs now expect it.
 

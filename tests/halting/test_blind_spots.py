@@ -357,3 +357,18 @@ def test_a_few_timeouts_from_the_first_moment_are_no_lumps(limit, within_s):
 
     before = [Minute(6000, {"x": Total(6000, [120_000.5])})]
     assert suspension(Metric("lower", halt_above=limit), draw, before=before)[0] <= within_s
+
+
+@pytest.mark.parametrize("better", ["higher", "lower"])
+def test_lumps_that_an_agent_spreads_over_all_rows_seldom_suspend_and_hide_no_harm(better):
+    metric, worse = Metric(better, series="revenue", per="requests"), 0.1 if better == "higher" else 10
+
+    def spread(random, _):
+        return np.full(1000, lumps(random, _).mean())
+
+    def after_an_outage(random, treated):
+        return level(20, 20 * worse)(random, treated) * (next(reports) not in (5, 10))
+
+    reports = itertools.count()
+    assert sum(bool(suspension(metric, spread, seed=seed)) for seed in range(30)) <= 1
+    assert suspension(metric, after_an_outage)[0] <= 40

@@ -56,7 +56,7 @@ class Bars:
         self.is_share = np.broadcast_to(~self.traffic, shape).copy()
         self._signed, self._by_peers = np.zeros(shape, bool), np.zeros(shape, bool)
         self._no_shares, self._negative, self._wild = OddLooks(shape), OddLooks(shape), OddLooks(shape)
-        self._lumps = Lumps(shape, self.sign < 0)
+        self._lumps = Lumps(shape, self.sign < 0, np.array([signal.is_spread for signal in signals], bool))
         self._spikes = OddLooks(shape)
         """Of control's, those that a few values took past the bar. Treatment's then count as so few."""
         self._pending_negative, self._harmed = np.zeros(shape), np.zeros(shape, bool)

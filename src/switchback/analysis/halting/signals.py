@@ -45,6 +45,8 @@ class Signal(NamedTuple):
     margin: float = 0
     margin_share: float = 0
     """The harm that the user accepts, in the metric's units or as a share of what is usual."""
+    is_spread: bool = False
+    """An agent makes its values, by sharing out a counter's increase."""
     only_clears: bool = False
     """It is the primary's own count, among series. While that holds, a busier one has only saved work."""
 
@@ -88,6 +90,7 @@ def signals_of(experiment: Experiment) -> list[Signal]:
         if experiment.auto_halt and metric.gauge != "sum":
             default = Signal(Trip(metric=name, rule="twice_as_bad"), worse, *parts, margin=metric.margin or 0)
             signals.append(default._replace(margin_share=(metric.margin_percent or 0) / 100))
+    signals = [each._replace(is_spread=bool(experiment.metrics[each.trip.metric].per)) for each in signals]
     watched = dict.fromkeys(part for signal in signals for part in (signal.top, signal.bottom) if part)
     recorded = (signal for signal in signals if not experiment.metrics[signal.trip.metric].series)
     needed = dict.fromkeys(signal.bottom or signal.top for signal in recorded)

@@ -55,11 +55,14 @@ class OddLooks:
 class Lumps:
     """A mean that is nearly always 0 rests on its few other values, however many requests there are.
 
-    A look's squares over its total are the size of such a lump, if that is ten times its mean or more.
+    A look's squares over its total are the size of such a lump, if that is ten times its mean or more. But an
+    agent spreads a counter's increase evenly over its rows. Those lumps show only as leaps from look to look.
     """
 
-    def __init__(self, shape: tuple[int, int], is_good: Flags) -> None:
-        self._is_good = is_good
+    def __init__(self, shape: tuple[int, int], is_good: Flags, is_spread: Flags) -> None:
+        self._is_good, self._is_spread = is_good, is_spread
+        self._levels = np.full((2, *shape), np.nan)
+        """Of the last two looks."""
         self._latest = np.full((*shape, FIRST_LOOKS), np.nan)
         """The sizes in looks that had any total."""
         self._zeros = np.zeros(shape)
@@ -81,6 +84,12 @@ class Lumps:
         count, size = self._zeros + reading[2], over(squares, total)
         self.own, self._zeros = np.where(size * count >= MOST_EVENTS * total, size, 0), count * ~filled
         self.has_been_zero |= ~filled & (reading[2] > 0)
+        leap = np.fmax.reduce(np.abs(reading[0] - self._levels * reading[1]))
+        # Errors come in bursts, so flags are no lumps, unless an agent has made them of a good thing.
+        are_flags, good, spread = squares == reading[0], self._is_good, self._is_spread
+        by_leaps = np.where(are_flags, good & spread, good | spread)
+        self.own = np.fmax(self.own, over(leap**2, total) * (by_leaps & self.has_been_zero))
+        self._levels = np.where(reading[1] > 0, [over(*reading[:2]), self._levels[0]], self._levels)
         cells = filled & (~may_be_harm | (self.has_been_zero & ~self.is_known))
         self._latest[cells, 1:] = self._latest[cells, :-1]
         self._latest[cells, 0] = self.own[cells]
