@@ -6,6 +6,4 @@
 
 **Cause.** `Bars.set_for` takes an unknown share of infinite values for 0 under treatment. `Bars.without_strays` probably clips each batch as a stray value.
 
-**Fix.** None yet. The fixes that brought them stay, since harm that runs on is worse than a false suspension.
-
-**Test.** The last two tests of `tests/halting/test_blind_spots.py`, both expected failures.
+**Fix and tests.** See [the infinite values](usual-infinities-suspended.md), and [the batches](lumps-suspended-sound-runs.md).
