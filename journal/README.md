@@ -38,6 +38,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 ### Statistics
 
+- [Two hundred halts, seen from outside](many-halts.md)
 - [What may ship where nobody counts](blind-spots.md)
 - [Research: carry-over, block length and power](01-research-carry-over.md)
 - [The staged coin, and one interval for a launch](staged-coin.md)

@@ -29,9 +29,11 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Blocks sealed without a source's counts, and named nothing](blocks-sealed-short-unnamed.md)
 - [A WSGI file response that broke off was no error](broken-file-response.md)
 - [A driver of other settings excused a named cache that was killed](bystander-excuses-a-killed-driver.md)
+- [A cache that was cut off before its first report excluded nothing](cache-cut-off-as-it-registers.md)
 - [Two kinds of cache served control, and their cluster's rows counted as treatment](caches-that-never-vouched.md)
 - [One canary vouches for its cluster (open)](canary-vouches-for-its-cluster.md)
 - [A change that is undone between two `--read`s goes unseen](change-undone-between-two-reads.md)
+- [The chart's lone server served a snapshot of its volume](chart-s-lone-server-serves-an-older-volume.md)
 - [Two faults of children that are forked on treatment](children-forked-on-treatment.md)
 - [`clock --accept` ran a finished experiment again](clock-accept-reruns-finished-experiment.md)
 - [Fleet time jumped while blocks still waited for a node that was cut off](clock-jump-excludes-backlog.md)
@@ -53,6 +55,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An old Sentinel primary serves the clients that are cut off with it](cut-off-primary-serves-on.md)
 - [A page that was cut at a line's end dropped gauges in silence](cut-page-drops-gauges.md)
 - [The daily cycle hid hangs that nobody counts](daily-cycle-hid-hangs.md)
+- [Damage to a live page was counted, and damage to children's rows went unnamed](damage-that-a-spool-passed-over.md)
+- [A damaged leader and its copy outvoted the last sound member](damaged-leader-outvotes-the-sound-member.md)
 - [One bad byte in a lost block stopped the whole export](damaged-lost-block-stops-export.md)
 - [An etcd member with a damaged key served stale entries, and confirmed refused commits](damaged-member-confirms-refused-commits.md)
 - [`status` said that a node which died on treatment was kept on control](dead-node-is-said-to-be-on-control.md)
@@ -82,14 +86,17 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The guard would have misread the log of etcd 3.7](etcd-37-entries-misread.md)
 - [An orderly exit dropped requests that were served](exit-drops-served-requests.md)
 - [Three kinds of exit leave treatment on](exit-takes-away-what-on-flip-needs.md)
+- [Servers with an expired certificate sealed without the nodes that it kept out](expired-certificate-names-nodes-missing.md)
 - [After a restore, an export into a used folder moved expired rows aside](export-after-restore-moves-expired-rows.md)
 - [`export` replaced the only copy of expired rows with an empty file](export-destroys-earlier-rows.md)
 - [`export` failed for long names](export-fails-on-long-names.md)
+- [About 250 OTLP exporters stopped an agent that could open 1,024 files](exporters-use-up-descriptors.md)
 - [A server that its Valkey cluster called failed went on serving under either label](failed-cluster-server-still-serves.md)
 - [A commit whose last sync failed was acknowledged](failed-sync-acknowledged.md)
 - [An `on_flip` that always failed got a verdict](failing-on-flip-gets-a-verdict.md)
 - [`status` reported a false loss after a restart](false-loss-after-a-restart.md)
 - [Seven cases in existing metrics have the same bytes as their opposites](faults-that-look-healthy.md)
+- [Behind `/federate`, a gauge's mean was a sum](federated-mean-was-a-sum.md)
 - [Too few events gave intervals of almost no width](few-events-had-no-error.md)
 - [Three ways in which the first line misled](first-line-misled.md)
 - [A first start could strand an etcd member for good](first-start-strands-a-member.md)
@@ -105,6 +112,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Tiny values broke results, and three edits gave false statements](four-small-faults-in-results.md)
 - [A full backup disk could not free itself](full-backup-disk-stays-full.md)
 - [A full Btrfs or ZFS disk beneath an overlay can kill the app (open)](full-disk-beneath-an-overlay.md)
+- [A full disk kept a halt from being confirmed](full-disk-held-back-receipts.md)
 - [A gain that a launch takes back could ship in a fifth of runs](gain-taken-back-shipped.md)
 - [A new process was missing from a gauge until its first export, unnamed](gauge-before-a-first-export.md)
 - [Harm to a gauge in the washout, or in excluded time, was never looked at](gauge-harm-in-the-washout-ships.md)
@@ -118,6 +126,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A guardrail cleared without the values that could harm it](guardrail-cleared-without-its-values.md)
 - [A guardrail was cleared without the blocks that treatment silenced](guardrail-ignored-silenced-blocks.md)
 - [A harmed or doubted guardrail did not stand in the way](guardrail-skipped.md)
+- [Half an emoji got 400 for a whole record call](half-an-emoji-refuses-a-call.md)
 - [After a restore, `halt` exited with 0 while the fleet ran treatment](halt-after-a-restore.md)
 - [A confirmed halt was named again while its successor changed the same setting](halt-blamed-for-its-successor.md)
 - [`halt` forgets a server, or waits for a hung `--read`](halt-forgets-a-target.md)
@@ -128,6 +137,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`halt` exited with 0 while an `on_flip` setting stayed on treatment](halt-trusts-on-flip-nodes.md)
 - [A halt's block had two labels](halted-block-had-two-labels.md)
 - [At the limit of 64, a halted experiment pushed a running one out of the grant](halted-run-takes-a-running-ones-grant.md)
+- [A process that hung at its first request was in no count](hang-at-the-first-request.md)
 - [Grave harm in a washout passed for a cache that was warming up](harm-in-a-washout-seemed-to-fade.md)
 - [The harm watch learned harm as the usual level](harm-learned-as-usual.md)
 - [Harm that the counts of deaths and requests miss](harm-that-counts-miss.md)
@@ -146,6 +156,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The chart's hook overlooked a free etcd seat](hook-overlooks-a-free-seat.md)
 - [Errors that hovered at a limit were halted at the start](hover-at-the-start-halted.md)
 - [A hung target was not named, and a dead one went on counting in gauges](hung-and-dead-targets.md)
+- [A hung `--read` outlived its killed agent](hung-read-outlives-its-agent.md)
 - [A hung worker outlived its server, and blocked the next one](hung-worker-outlives-its-server.md)
 - [An idle forked child takes 7 s to exit if no server answers](idle-child-exits-slowly.md)
 - [An idle forked worker kept treatment after `halt` exited with 0](idle-child-keeps-treatment.md)
@@ -164,6 +175,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An undecided run's interval ignored blocks that treatment silenced](interval-ignored-silenced-blocks.md)
 - [A long job voided blocks that it could not have biased](job-lengthened-a-doubt.md)
 - [An edit of `keep_raw` hid the blocks that were kept](keep-raw-edit-hides-blocks.md)
+- [A new install never started if it was killed in its first second](kill-at-the-first-founding.md)
 - [A driver that was killed just before a flag experiment voided it for good](killed-driver-voids-a-flag.md)
 - [The deaths of children were lost with their parent](killed-parent-s-children.md)
 - [Counts that 0.3.0 had exactly were left out as uncertain](known-counts-left-out.md)
@@ -205,6 +217,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`up --s3` stalls if the old keys were withdrawn seconds before (open)](new-keys-just-after-withdrawal.md)
 - [New S3 keys never reached servers whose old ones were withdrawn](new-keys-never-reach-servers.md)
 - [One large response on a new route cost a healthy service a whole interval](new-route-loses-an-interval.md)
+- [The Node.js example gave up its closing call](node-example-gave-up-its-closing-call.md)
 - [The Node.js example served nothing while its agent hung](node-example-hangs-with-its-agent.md)
 - [Running nodes ignored every grant after a restore was given up](nodes-ignore-grants-after-a-restore-is-given-up.md)
 - [Harm in the first block is missed if nothing usual is known](nothing-usual-in-the-first-block.md)
@@ -218,12 +231,16 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A callback that needed one of the loop's tasks left treatment on at exit](on-flip-needs-a-cancelled-task.md)
 - [A driver's restart left apps' requests included as treatment](on-flip-restart-mislabels-apps.md)
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](one-bad-bit-ends-backups.md)
+- [One client's evaluation vouched for every client of its agent](one-client-asks-for-its-agent.md)
 - [One clock can still move fleet time wrongly](one-clock-moves-fleet-time.md)
+- [One credential's clusters took every shard](one-credential-takes-every-shard.md)
+- [The ask of a child that served one job was forgotten](one-job-child-s-ask-is-lost.md)
 - [A server with one bad link took a healthy server's vote away](one-launcher-unseats-a-healthy-member.md)
 - [One odd `unit` froze the agent](one-odd-unit-freezes-the-agent.md)
 - [One stray value, or many infinite ones, blinded the harm watch](one-value-blinded-the-watch.md)
 - [One of three zones can get most of etcd's seats (open)](one-zone-gets-most-seats.md)
 - [Open faults of access, memory and sharing](open-faults-of-access-and-sharing.md)
+- [A worker that crashed after its parent had ended was no death](orphan-s-death-is-unseen.md)
 - [A corrected clock, or one point dated ahead, moved requests under the other arm](otlp-clock-moves-requests.md)
 - [Deltas were lost, unnamed, while their agent restarted](otlp-port-away-unnamed.md)
 - [An outage of etcd was taken for hung requests](outage-taken-for-a-hang.md)
@@ -242,6 +259,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An edit that was pending at a halt was applied after it](pending-edit-applied-after-halt.md)
 - [Pins piled up until nothing could expire](pins-stop-expiry.md)
 - [`plan --prometheus` said that a native histogram is no histogram](plan-denies-a-native-histogram.md)
+- [`plan` took a length that its file's times rule out](plan-ignored-a-file-s-times.md)
 - [plan misread its history](plan-misread-its-history.md)
 - [plan promised 80% power for a quantile, or from hourly history, and gave far less](plan-promised-too-much.md)
 - [plan ran for minutes on a pilot with blocks of a second](plan-ran-for-minutes.md)
@@ -265,12 +283,17 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`remove` hung when another server died, and blocked `up`](remove-hangs-and-blocks-up.md)
 - [A removal left etcd two seats for good](remove-leaves-two-seats.md)
 - [A removed server joined again](removed-server-joins-again.md)
+- [A cache that was replaced at once under a new name excluded its cluster](renamed-cache-is-brought-back.md)
+- [A ratio's numerator read as 0 after a deploy had renamed it](renamed-numerator-reads-zero.md)
 - [Launchers kept an old certificate after a renewal changed the type of key](renewed-certificate-not-shown.md)
+- [`halt` named a replaced agent long after its lease had ended](replaced-agent-outlasts-its-lease.md)
 - [A cut-off agent that had been replaced set treatment after `halt` exited with 0](replaced-agent-sets-treatment-after-a-halt.md)
 - [A new replica served before its Sentinel listed it](replica-served-before-it-was-listed.md)
 - [analyze shipped harm from a German sheet that had been saved again](resaved-thousands-shipped-harm.md)
 - [A restart after a crash voided the experiment](restart-after-a-crash-voids-the-experiment.md)
+- [Crashes behind `/federate` were no deaths](restart-behind-federate.md)
 - [A leak shipped if a restart cut it short](restart-hid-a-leak.md)
+- [A cache's restart was taken for a move of its address](restart-taken-for-a-move.md)
 - [A restarted agent forgot a write that had yet to land](restarted-agent-forgot-a-write.md)
 - [An agent that was restarted with a new `--setting` never excluded anything again](restarted-agent-never-excludes.md)
 - [A cache that only restarted as its agent stopped was retired](restarting-cache-was-retired.md)
@@ -283,8 +306,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A restore after a jump back by 0.4.0 ends a finished experiment](restore-ends-a-finished-experiment.md)
 - [A restore forgot which servers were removed](restore-forgets-removals.md)
 - [A restore forgave every `on_flip` node](restore-forgives-drivers.md)
+- [On S3, a restore's retention deleted the history before it](restore-in-a-bucket-deletes-the-history-before.md)
 - [A restore's memory grew with every commit](restore-memory-grows-with-commits.md)
 - [A restore onto servers of 0.4.0 succeeded, and no cluster could work](restore-onto-old-servers.md)
+- [A restore left treatment on a cache whose agent the backup did not know](restore-overlooks-an-absent-agent-s-cache.md)
 - [A restore overwrote sound objects with its backup's holes](restore-overwrites-sound-objects.md)
 - [An install that had waited an hour refused its restore](restore-refuses-install-that-waited.md)
 - [A server that was made for a restore took no halt without a quorum](restore-server-waits-before-listening.md)
@@ -304,6 +329,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A scenario blamed its nodes for a jump of the wall clock](scenarios-judged-by-the-wall-clock.md)
 - [The SDK made an app lose what it had written to its own files](sdk-loses-the-apps-files.md)
 - [Seals lack a node that was born in a cut, or a cut-off clone, and name nobody](seals-lack-unknown-nodes.md)
+- [Harm that only seals show needs 16 blocks for a halt](seals-need-sixteen-blocks.md)
 - [After fleet time went back a second time, sealed blocks could not be audited or exported](second-jump-back-hides-blocks.md)
 - [A series named in seconds was read as milliseconds](seconds-in-a-name-read-as-ms.md)
 - [An agent's token crossed networks in clear, a shared authority opened etcd, and backups held webhooks](secrets-were-exposed.md)
@@ -314,6 +340,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A verdict rested on a hundredth of the fleet](silent-cluster-shipped.md)
 - [A treatment that silenced its clusters late in a hold shipped](silent-holds-shipped.md)
 - [The simulator's operator marks live nodes, and seed 5250 misses its limit](simulated-operator-marks-live-nodes.md)
+- [Harm that outlasted six suspended hours got its treatment back](six-hours-gave-harm-its-treatment-back.md)
 - [Correcting one server's clock excluded healthy nodes' rows](slewed-server-excludes-the-fleet.md)
 - [Harm that heals slowly was never halted among ordinary incidents](slow-harm-among-incidents.md)
 - [Harm that creeps or heals slowly runs for hours](slow-harm.md)
@@ -322,6 +349,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Requests that outlasted their block took their harm to the other arm](slow-requests-charged-to-control.md)
 - [Slow disks or a slow store stopped writes and seals altogether](slow-stores-stop-everything.md)
 - [A node on a slow uplink never delivered its backlog, and held every seal](slow-uplink-holds-every-seal.md)
+- [A slow Valkey had its healthy agent killed](slow-valkey-gets-its-agent-killed.md)
 - [In a washout, any slowdown excused a hang](slowdown-excused-a-hang.md)
 - [A slightly slower mean turned off the checks for deaths and hangs](slower-mean-excused-deaths.md)
 - [Many quiet nodes on one crowded uplink never delivered their backlog](small-batches-never-drain.md)
@@ -337,6 +365,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A standby exporter never took over from a dead one](standby-exporter-never-takes-over.md)
 - [A start deleted an operator's `etcd-backup` folder](start-deletes-etcd-folders.md)
 - [Fleet time was steered while blocks waited, and part of a late backlog was excluded](steering-excludes-a-backlog.md)
+- [SeaweedFS acknowledged objects that it had not synced](store-acknowledges-without-a-sync.md)
 - [Thirteen times the failures shipped as a success rate](success-rate-hid-failures.md)
 - [A summed gauge skipped the time in which it had no series](summed-gauge-skips-its-time-at-zero.md)
 - [A suspended node's requests lost their stamps](suspended-grant-ran-out-of-blocks.md)
@@ -350,6 +379,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A run that ended with a node frozen on treatment gave no warning](treatment-after-a-planned-end.md)
 - [Two deployments under one name retired each other's servers](two-deployments-one-name.md)
 - [Two instruments with one name were counted as one](two-instruments-with-one-name.md)
+- [Open: some crashes do not show in existing metrics](uncaught-exception-is-a-goodbye.md)
 - [A node that had stopped counting its requests sealed zeros](uncounted-requests-sealed-as-zero.md)
 - [An edit that was undone before it took effect broke results for good](undone-edit-broke-results.md)
 - [One named client makes all unnamed ones pass for watched](unnamed-clients-pass-for-watched.md)
@@ -358,8 +388,12 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An upgrade changed the plans of stored experiments](upgrade-changes-plans.md)
 - [The upgrade from 0.3.0 locked stored experiments for good](upgrade-locks-stored-experiments.md)
 - [An upgraded agent counted a local target twice, and named it missing](upgraded-agent-counts-twice.md)
+- [An upgraded member shut out an old leader that had been out of reach](upgraded-member-shuts-out-the-old-leader.md)
 - [Infinite values that both arms had suspended a run](usual-infinities-suspended.md)
+- [A metric whose values all turned to `None` suspended nothing](values-of-none-blinded-the-watch.md)
 - [An agent vouched while a dropped setting was still on treatment](vouched-over-a-dropped-setting.md)
+- [For a second after an address moved, the server before was vouched for](vouched-over-an-old-connection.md)
+- [An agent vouched for treatment while its own control was spreading](vouched-while-control-spread.md)
 - [`wait` and the chart's hook called it safe to lose a server when it was not](wait-calls-a-frail-install-whole.md)
 - [`wait` and `remove` hung when a pack expired before its repair](wait-hangs-when-packs-expire.md)
 - [`wait` overlooked packs that had been put back](wait-overlooks-packs-put-back.md)
@@ -374,4 +408,5 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Restarted servers took the time of one that had been paused, and sealed blocks ran again](woken-server-runs-sealed-blocks-again.md)
 - [A server with `--work-dir` forgot that it had had data](work-dir-forgets-data.md)
 - [The check of doors and owners lost 3,147 connections to a paused owner](workers-check-lost-connections.md)
+- [Workers never flipped again once their parent had run another program](workers-outlive-their-parent-s-exec.md)
 - [Nodes that were a minute old hid the loss of half of traffic](young-nodes-hid-a-hang.md)
