@@ -5,6 +5,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
+
 from switchback.errors import UnavailableError
 from verification.harness import etcd, network, sandbox
 from verification.harness.servers import Servers
@@ -43,6 +45,15 @@ def test_etcd_takes_writes_though_each_server_cannot_call_the_next(tmp_path):
     assert result.stdout.strip() == "True"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The launcher cannot reach etcd's sockets.")
+def test_etcd_outlasts_a_ring_in_a_container(tmp_path):
+    result = sandbox.run("tests.deploy.test_ring", tmp_path, "contained")
+    result.check_returncode()
+    assert result.stdout.strip() == "True"
+
+
 if __name__ == "__main__":
     sandbox.set_up()
+    if "contained" in sys.argv:
+        sandbox.forbid_copying_descriptors()
     print(outlasts_a_ring(Path(sys.argv[1])))

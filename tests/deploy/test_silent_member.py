@@ -7,6 +7,8 @@ from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
+import pytest
+
 from switchback.deploy.etcd.vacancy import DEAD_AFTER_S
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
@@ -52,6 +54,15 @@ def test_etcd_commits_while_a_silent_member_s_seat_is_vacated(tmp_path):
     assert float(result.stdout) < LONGEST_PAUSE_S
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The launcher cannot reach etcd's sockets.")
+def test_etcd_commits_while_a_seat_is_vacated_in_a_container(tmp_path):
+    result = sandbox.run("tests.deploy.test_silent_member", tmp_path, "contained")
+    result.check_returncode()
+    assert float(result.stdout) < LONGEST_PAUSE_S
+
+
 if __name__ == "__main__":
     sandbox.set_up()
+    if "contained" in sys.argv:
+        sandbox.forbid_copying_descriptors()
     print(longest_pause_s(Path(sys.argv[1])))

@@ -365,3 +365,11 @@ async def test_a_shard_with_no_seals_is_passed_too(meta, store, a):
     store.hidden |= {idle, a.log.head.reports}
     await check(Reader(meta, store), a)
     assert len((await Reader(meta, store).seals("e", ["a"])).chunks) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="A cluster has one chain of reports.")
+async def test_a_lost_seal_spares_a_later_experiment_of_its_cluster(reader, store, a):
+    await a.run(1)
+    store.hidden.add(a.log.head.reports)
+    await a.run(1)
+    assert not (await reader.follower.snapshot("later", ["a"])).recent.lines

@@ -152,6 +152,15 @@ def test_one_step_of_the_wall_clock_bears_out_only_one_jump(wall_error_s):
         assert time.fix.offset_us == NOW + step_s * S
 
 
+@simulated
+async def test_an_experiment_that_is_over_costs_nothing_when_the_date_is_put_right():
+    stream = (await serving(1, blocks=12)).nodes[0].stream
+    now_us, fix = stream.clock.monotonic_us(), stream.grant_state.fix
+    for by_us in DAY, 0:
+        stream.on_fix(Fix(now_us, Interval(*(us + by_us for us in fix.at(now_us)))))
+    assert stream.grant_state.experiments and not stream.grant_state.may_lag_us
+
+
 def test_two_steps_of_a_wall_clock_do_not_pass_the_limit_on_one():
     time = TimeState("s1", "boot", 1)
     time.fix = Fix(0, Interval(NOW, NOW))

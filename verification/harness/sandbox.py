@@ -3,8 +3,10 @@
 So it needs no root, can touch nothing of the machine's, and leaves no process behind however it ends.
 """
 
+import ctypes
 import os
 import shutil
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -40,3 +42,18 @@ def set_up() -> None:
     if os.getpid() != 1:
         sys.exit("This changes mounts and routes, so it needs a sandbox. Run its package instead.")
     network.build()
+
+
+def forbid_copying_descriptors() -> None:
+    """As a container's seccomp profile may: `pidfd_getfd` fails here, and in all that is started later."""
+    load_number, jump_if_equal, answer, refused, allowed = 0x20, 0x15, 0x06, 0x50001, 0x7FFF0000
+    steps = (
+        (load_number, 0, 0, 0),
+        (jump_if_equal, 0, 1, 438),
+        (answer, 0, 0, refused),
+        (answer, 0, 0, allowed),
+    )
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    set_seccomp, as_filter, program = 22, 2, struct.pack("HP", len(steps), ctypes.addressof(code))
+    if ctypes.CDLL(None, use_errno=True).prctl(set_seccomp, as_filter, program):
+        raise OSError(ctypes.get_errno(), "cannot set a seccomp filter")

@@ -7,7 +7,7 @@ from switchback.node.halt_file import halted
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.link import Link
 from switchback.node.spool.spool import Spool
-from switchback.node.stamper import GrantState, begun_us
+from switchback.node.stamper import GrantState, begun_us, is_over
 from switchback.wire.messages import Grant
 
 
@@ -43,8 +43,9 @@ class GrantHolder:
         """A node cannot tell a leap of its clocks from a pause of the servers'. So it repeats no block."""
         self.spool.progress.offset_us = fix.offset_us
         if old := self.grant_state.fix:
-            for grant in self.grant_state.experiments:
-                reached_us = min(old.at(fix.monotonic_us).low_us, fix.then.low_us + grant.lease_us)
+            was_us = old.at(fix.monotonic_us).low_us
+            for grant in (each for each in self.grant_state.experiments if not is_over(each, was_us)):
+                reached_us = min(was_us, fix.then.low_us + grant.lease_us)
                 self._passed_us = max(self._passed_us, begun_us(grant, reached_us))
         may_lag_us = max(self.link.fix_keeper.may_lag_us, self._passed_us - fix.then.high_us)
         if self._passed_us <= fix.then.low_us:  # Or it would outlast a date that is put right.

@@ -106,7 +106,7 @@ def is_over(grant: ExperimentGrant, instant_us: int) -> bool:
 def begun_us(grant: ExperimentGrant, instant_us: int) -> int:
     """The start of the last block that the grant can have confirmed by then. 0 if it runs none."""
     instant_us = min(instant_us, grant.expires_us - 1)
-    if not grant.runs or grant.halted or instant_us < grant.start_us or is_over(grant, instant_us):
+    if not grant.runs or grant.halted or instant_us < grant.start_us:
         return 0
     return instant_us + to_next_edge_us(grant, instant_us) - grant.block_us
 
