@@ -14,7 +14,9 @@ Seats are dealt when the bundles are made, before such zones are known.
 
 ## Fix
 
-None yet. Giving the zones to `switchback kubernetes --zones` avoids it. A fix needs launchers that agree to move seats without new bundles.
+None yet. Giving the zones to `switchback kubernetes --zones` avoids it. A fix needs launchers that agree to move seats without new bundles. But `wait`, `recover` and `remove` take the seats from the install's folder, and would all have to change with them.
+
+The chart cannot prevent it either. A hard spread would leave pods pending on nodes with no zone, and it has the soft one already. Neither way was built.
 
 ## Test
 

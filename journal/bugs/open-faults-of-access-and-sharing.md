@@ -9,7 +9,7 @@
 | An agent's token crosses the network in clear, as the chart runs it. | Its ports have no TLS. |
 | Any certificate of a shared authority opens etcd, and a backup holds webhooks in clear. Both were read, and not run. | etcd is given only the authority, and a backup copies each history whole. |
 | `restore` takes 130 to 150 bytes for every segment. | `FolderSegments._note` merges their spans only at the end. |
-| One credential's 4,200 cluster names took every shard. `status` was silent, and now says so. | The limit is the install's alone. |
+| One credential's 4,200 cluster names took every shard. `status` was silent, and now says so. | The limit was the install's alone. [Fixed](one-credential-takes-every-shard.md). |
 | With 80 ms to the servers, one experiment's short blocks exclude rows of another. | A batch in doubt is excluded from all experiments. |
 | After its agent's upgrade from 0.5.0, a healthy OTLP app is named missing for a lease. | The new agent gives it another name. |
 | `plan --prometheus` calls a native histogram no histogram. | It is not checked for. |

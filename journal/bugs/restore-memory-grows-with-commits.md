@@ -22,4 +22,4 @@ The tester's script still fails its limit of 8 MB: the command took 9 MB more fo
 
 ## Test
 
-`tests/backup/test_memory.py`.
+`tests/backup/test_memory.py`, where the one for packs is expected to fail.

@@ -14,4 +14,4 @@ Nor was a proxy, which would put Python in every commit.
 
 **What is left.** That call needs Linux 5.6, and a container's seccomp profile may forbid it. The launcher then logs so, and both faults remain. A ring that drops every packet is another matter, since no two servers can then talk at all.
 
-**Test.** `test_etcd_takes_writes_though_each_server_cannot_call_the_next`.
+**Test.** `test_etcd_takes_writes_though_each_server_cannot_call_the_next`. `test_etcd_outlasts_a_ring_in_a_container` and `test_etcd_commits_while_a_seat_is_vacated_in_a_container` are expected to fail.

@@ -90,6 +90,8 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
             for start, own in doubts.items():
                 own[seal.plan.block] = doubt_edges_us(seal.doubts_in(start)) if seal.shard_doubts else shared
             counted += sum(seal.counts.values())
+    if unread and not plans:
+        raise UnavailableError(unread)
     late_in = await late_by_shard(store, scan)
 
     unsealed_us = [*scan.lost_spans_us, (others_open_us, sys.maxsize)]
