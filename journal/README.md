@@ -38,7 +38,6 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 ### Statistics
 
-- [Two hundred halts, seen from outside](many-halts.md)
 - [What may ship where nobody counts](blind-spots.md)
 - [Research: carry-over, block length and power](01-research-carry-over.md)
 - [The staged coin, and one interval for a launch](staged-coin.md)
@@ -182,6 +181,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 ### Testing and measuring
 
 - [The seeded simulation, and what it found](simulation.md)
+- [Two hundred halts, seen from outside](many-halts.md)
 - [Making the suite steady](steady-tests.md)
 - [Fixes first, and the features that wait](features-that-wait.md)
 - [Checks that had been loosened, and what they hid](restored-checks.md)
