@@ -82,6 +82,39 @@ The model that steadied the suite read the other fixes' changes to existing test
 | test_on_flip_endings, test_green | Stricter: a child need begin no request. |
 | The promise check's losing arm | Its slow and mixed requests are back, but its last verdict may now be `withheld`. |
 
+## The second round of fixes
+
+These tests changed with the fixes from 94413162 to ad6faf03. Tests that only lost their mark as expected failures are left out.
+
+| Tests | Change |
+|---|---|
+| simulation/test_seeds; a sound change of mix; two steps of a clock | Stricter: seed 339 has no exemption, the verdict must be `withheld` with no halt, and 15 minutes became 1 s. |
+| deploy/test_missing_disk, test_changes | `wait` must not open an install, so they run `init`. The test of a read-only folder went with its code. |
+| storage/test_meta_faults, test_damaged_sqlite; node/test_spool; web/test_other_clusters; analysis/worlds.py | Their fakes now do what the real thing does: answer a confirming read, write the `restore` key, leave a check word, list shards, report no deaths. The asserts are the same. |
+| deploy/test_trust; test_open_faults | The tests of renewal, TLS and memory moved to agent/test_tls and backup/test_memory. |
+| node/test_deaths; ledger/test_callbacks; the verdict with unwatched deaths; three tests of `analyze`; three of jumps of time | They asserted the bug. Each now demands the right answer. Those of time first check that nothing moves, give the operator's word, and then make the old check. |
+| Expected failures for a cut-off primary, a stopped replica, a stalled server, a restarted agent, a watchdog's restore, a blamed halt, a paused server, a waiting experiment, a canary and unnamed rows | They were rewritten for their fixes, most with a real process or the real rules in place of a mock. |
+| ledger/test_split; upgrade/test_migration, test_stored; reports/test_reader | Format 6, a folder of 0.6.0, and the pinned digest of summaries |
+| The simulation's check of unconfirmed spans | It also demands doubt after a silence. |
+
+A model that wrote none of them read the changes up to 61a0b785, and ran nothing. It found five weakened.
+
+| Test | Finding | Outcome |
+|---|---|---|
+| `test_control_does_not_wait_for_a_reading_that_hangs` | 2 s had become 60 s, and the stop came before the reading. | Both are back. The stop comes after the 3 s of patience that the fix costs. |
+| deploy/test_new_keys | The case of old keys that still work had gone. | It is back. |
+| `test_a_sum_that_its_buckets_rule_out_is_invalid_and_named` | One value had become ten. | One value became an expected failure. |
+| agent/series/test_first_values | Lone bursts had been given later traffic. | They became expected failures. |
+| `test_a_death_at_every_flip_does_not_ship_amid_churn` | A longer run, with fewer other deaths | The old one became an expected failure under another name. |
+
+## The third round of fixes
+
+| Test | Cause | Now |
+|---|---|---|
+| `test_every_port_is_on_loopback_and_needs_credentials` failed once, at a load of over 100. | Its set-up gave a reader that was only starting 3 s to make a page. | It waits until the reader has started. No check changed. |
+
+[The tests that had been eased](eased-tests.md) have their own page.
+
 ## Not taken
 
 These would also lower the odds, but by a longer limit or a second try: 60 s for the stores in tests of their answers, a longer trust for forked children, a longer lease in

@@ -47,7 +47,8 @@ class Processes(contextlib.ExitStack):
         self.folder = folder
 
     def start(self, *command: object, **options) -> subprocess.Popen:
-        options = {"stdout": sys.stderr, "cwd": self.folder} | options
+        """Each has its own session, since a busy Linux may give all of one session a single share of CPU."""
+        options = {"stdout": sys.stderr, "cwd": self.folder, "start_new_session": True} | options
         process = subprocess.Popen(list(map(str, command)), **options)
         self.callback(process.wait)
         self.callback(process.terminate)

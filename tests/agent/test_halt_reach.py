@@ -7,6 +7,7 @@ import sys
 import time
 
 import psutil
+import pytest
 
 from tests.agent.rig import LFU, LRU, Agent, pool_agent
 from tests.waiting import strike, until
@@ -33,7 +34,8 @@ def test_halt_returns_with_the_cache_on_control(rig):
     assert rig.json("halt", "e")["exposures"] == [] and pool_size(rig) == 4
 
 
-def test_halt_names_what_it_cannot_reach_and_fails_also_for_a_halt_credential(rig):
+@pytest.mark.parametrize("fate", ["frozen", "killed"])
+def test_halt_names_what_it_cannot_reach_and_fails_also_for_a_halt_credential(rig, fate):
     cluster = rig.create(arms=POOLS)
     agent = pool_agent(rig, cluster)
     flipper = (
@@ -48,7 +50,7 @@ def test_halt_names_what_it_cannot_reach_and_fails_also_for_a_halt_credential(ri
     )
     until(lambda: pool_size(rig) == 16 and (rig.folder / "up").exists())
     kill_with_its_watchdog(agent)
-    strike(worker, signal.SIGSTOP)
+    strike(worker, signal.SIGSTOP) if fate == "frozen" else worker.kill()
     rig.cli("credentials", "issue", "halt", "--label", "pager", "--out", pager := rig.folder / "pager.toml")
     halted = rig.cli("--config", pager, "halt", "e", "--json", check=False)
     assert halted.returncode == 1 and "MAY STILL BE ON TREATMENT" in halted.stderr and pool_size(rig) == 16
@@ -60,7 +62,7 @@ def test_halt_names_what_it_cannot_reach_and_fails_also_for_a_halt_credential(ri
     ]
 
     agent.start()
-    worker.send_signal(signal.SIGCONT)
+    worker.send_signal(signal.SIGCONT) if fate == "frozen" else rig.cli("mark", cluster, "worker", "--gone")
     until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
     assert pool_size(rig) == 4
 

@@ -7,6 +7,7 @@ import socket
 import sys
 import threading
 import time
+from contextlib import contextmanager
 
 import pyarrow.parquet as pq
 import pytest
@@ -19,11 +20,13 @@ CACHE = """
 import json, os, pathlib, socketserver, sys, switchback
 
 held = {"pool": 4, "depth": 1}
+pathlib.Path(f"held-{os.getpid()}").write_text(json.dumps(held))
 
 def on_flip(experiment, arm, settings):
     if os.path.exists("refusing"):
         raise RuntimeError("the cache refuses")
     held.update(settings)
+    pathlib.Path(f"held-{os.getpid()}").write_text(json.dumps(held))
 
 class Answer(socketserver.BaseRequestHandler):
     def handle(self):
@@ -34,10 +37,10 @@ while not node.wait_ready():
     pass
 if "forks" in sys.argv and os.fork():
     sys.exit(os.wait()[1])
-server = socketserver.TCPServer(("127.0.0.1", 0), Answer)
-pathlib.Path("next").write_text(str(server.server_address[1]))
+server = socketserver.UnixStreamServer("", Answer)
+pathlib.Path("next").write_bytes(server.server_address)
 pathlib.Path("pid").write_text(str(os.getpid()))
-os.replace("next", "port")
+os.replace("next", "address")
 server.serve_forever()
 """
 FIRST = "control = { pool = 4, depth = 1 }\ntreatment = { pool = 8, depth = 2 }"
@@ -50,14 +53,17 @@ class Cache:
     """A process that holds its own settings, and sends no tokens."""
 
     def __init__(self, rig):
-        self.rig = rig
+        self.rig, self.frozen_with = rig, None
         (rig.folder / "m1").mkdir()
 
     def settings(self):
-        """Empty if it does not answer."""
+        """Empty if it is dead, since its settings end with it."""
+        if held := self.frozen_with:
+            return held
         try:
-            port = int((self.rig.folder / "port").read_text())
-            with socket.create_connection(("127.0.0.1", port), timeout=0.5) as connection:
+            with socket.socket(socket.AF_UNIX) as connection:
+                connection.settimeout(0.5)
+                connection.connect((self.rig.folder / "address").read_bytes())
                 return json.loads(connection.recv(100) or "{}")
         except OSError:
             return {}
@@ -66,10 +72,19 @@ class Cache:
         return self.settings().get(name)
 
     def start(self, *arguments):
-        (port := self.rig.folder / "port").unlink(missing_ok=True)
+        (address := self.rig.folder / "address").unlink(missing_ok=True)
         process = self.rig.start(sys.executable, "-c", CACHE, *arguments)
-        until(port.exists)
+        until(address.exists)
         return process
+
+    @contextmanager
+    def frozen(self, process):
+        """Requests then meet what it last applied."""
+        strike(process, signal.SIGSTOP)
+        self.frozen_with = json.loads((self.rig.folder / f"held-{process.pid}").read_text() or "{}")
+        yield
+        self.frozen_with = None
+        process.send_signal(signal.SIGCONT)
 
     def refuse(self, refusing):
         path = self.rig.folder / "refusing"
@@ -87,7 +102,7 @@ def app(rig, cache):
     done = threading.Event()
 
     def serve():
-        while not done.wait(0.005):
+        while not done.wait(0.002):
             request = node.begin()
             if met := cache.settings():
                 request.record(**met)
@@ -123,9 +138,8 @@ def test_no_included_request_met_other_settings_under_restarts_edits_halts_and_a
         process.wait()
         for_a_pair("e")
         process = cache.start()
-    process.send_signal(signal.SIGSTOP)
-    for_a_pair("e")
-    process.send_signal(signal.SIGCONT)
+    with cache.frozen(process):
+        for_a_pair("e")
     cache.refuse(True)
     until(lambda: any("the cache refuses" in each["text"] for each in rig.json("status")["attention"]))
     for_a_pair("e")

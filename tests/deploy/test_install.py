@@ -98,7 +98,7 @@ def test_every_port_is_on_loopback_and_needs_credentials(three_servers: Install)
     install = three_servers
     server = install.manifest().server("s1")
     client = install.config.tls()
-    fetch(client, install.config.api[0] + "/")  # The reader makes this page, so it listens by now.
+    until(lambda: fetch(client, install.config.api[0] + "/"))  # The reader makes it, once it has started.
     listening = {
         tuple(connection.laddr)
         for pid in pids(install)["s1"]

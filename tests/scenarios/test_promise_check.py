@@ -4,7 +4,10 @@ from verification.harness import sandbox
 from verification.promise_check.record import load
 from verification.promise_check.report import judge
 
-UNTIMED = "labels no_guessing acknowledgements crashes edits nothing_partial seals_stay results pages backups"
+UNTIMED = (
+    "labels vouching no_guessing acknowledgements crashes edits nothing_partial seals_stay results pages "
+    "backups"
+)
 
 
 def test_one_server_keeps_its_promises_and_every_check_notices_a_lie(tmp_path):

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from itertools import product
 
 import numpy as np
 
@@ -214,6 +215,24 @@ def undriven(r: Record, name: str) -> Array:
                     near |= (gap["from_us"] <= s["time"] + DRIVER_US) & (s["time"] < gap["to_us"])
             found |= near & (s["cluster"] == CLUSTERS.index(node["cluster"]))
     return found
+
+
+def vouching(r: Record) -> Findings:
+    """1. A cluster is excluded while a cache that sends no tokens has the other arm applied"""
+    caches = [number for number, node in r.nodes.items() if node["cache"] and node["vouches"]]
+    for (name, s), number in product(r.stored.items(), caches):
+        rows = np.arange(len(r.sent["id"]))[r.span(number)]
+        rows = rows[np.argsort(r.sent["asked"][rows])]
+        registered = np.cumsum(r.stamp(name, "status")[rows] == CONFIRMED) > 0
+        rows = rows[registered & (r.stamp(name, "applied")[rows] >= 0)]
+        asked, applied = r.sent["asked"][rows], r.stamp(name, "applied")[rows]
+        breaks_before = np.cumsum([0, 1, *((np.diff(applied) != 0) | (np.diff(asked) > DRIVER_US)), 1])
+        first, last = np.searchsorted(asked, [s["time"] - FLEET_ERROR_US, s["time"] + FLEET_ERROR_US])
+        wrong = breaks_before[last + 1] == breaks_before[first]
+        wrong &= np.append(applied, -1)[first] != r.arms(name, s["cluster"], s["block"])
+        wrong &= s["cluster"] == CLUSTERS.index(r.nodes[number]["cluster"])
+        wrong &= ~s["late"] & (s["tally"] != TALLIES.index("excluded"))
+        yield from flag(wrong, s["id"], f"{name}: not excluded, though node {number} had the other arm")
 
 
 def tallies(r: Record) -> Findings:

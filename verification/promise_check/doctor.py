@@ -203,6 +203,7 @@ def lies(r: Record) -> Iterator[Lie]:
     good = _first((s["tally"] == 0) & (s["node"] == 1))
     mine = s["sent"][good]
     yield checks.labels, s["stamp_arm"], good, 1 - s["stamp_arm"][good]
+    yield checks.vouching, r.sent, f"{name}.applied", r.stamp(name, "applied").clip(max=0)
     yield checks.no_guessing, r.stamp(name, "handed"), _first(r.stamp(name, "status") != 0), 1
     cut = max((b for b in r.of("blackout") if b["cluster"]), key=lambda b: b["at"] - b["since"])
     inside = (r.sent["cluster"] == CLUSTERS.index(cut["cluster"])) & (r.sent["begun"] < cut["at"])

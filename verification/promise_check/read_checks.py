@@ -17,7 +17,7 @@ from .record import Record
 RECONNECT_US = 3 * SECOND
 SEALED_STATES = (3, 4, 5, 6, 7, 9)  # Of a cell in the web page's grid.
 AFTER_HALT_STATE = 8  # It may be sealed or not.
-SUSPENDED_STATE = 10  # So may this.
+SUSPENDED_STATE = 10  # It is sealed, unless its block still runs or a halt ended it.
 
 
 def judged(r: Record, check: str) -> Findings:
@@ -112,12 +112,16 @@ def pages(r: Record) -> Findings:
             for seal in r.final[name]["blocks"]
             if seal["arm"] == "treatment" and seal["excluded"].get("suspended")
         }
+        ended_us = r.final[name]["schedule"]["halted_us"] or math.inf
+        latest = r.blocks_at(name, np.minimum(read["asked"] - FLEET_ERROR_US, ended_us))
         for cluster, row in zip(grid["clusters"], grid["rows"], strict=True):
             for block, letter in enumerate(row, grid["first_block"]):
                 state, arm = divmod(ord(letter) - ord("a"), 2)
                 key, sealed = f"{cluster}/{block}", state in SEALED_STATES
                 if state == SUSPENDED_STATE and arm == 1 and key in suspended:
-                    continue
+                    if block >= latest:
+                        continue
+                    sealed = True
                 if sealed and key not in read["seals"]:
                     yield f"{name} {key}: sealed in the grid of {read['server']}, and then not in `blocks`"
                 elif sealed and "CT"[arm] != r.final[name]["schedule"]["arms"][cluster][block]:

@@ -23,7 +23,7 @@ OF_ROWS = (c.labels, c.no_guessing, c.exactly_once, c.tallies, c.agreement)
 UNDER_FAULTS = (
     *(*OF_ROWS, c.leases, c.halts, c.acknowledgements, c.crashes, c.edits, c.nothing_partial, c.patience),
     *(rc.seals_stay, rc.results, rc.pages, rc.secrecy, rc.history, rc.backups, rc.doors, c.recovery),
-    ec.deaths,
+    *(ec.deaths, c.vouching),
 )
 AFTER_A_LOSS = (*OF_ROWS, rc.survivors, rc.spools_after_a_loss, rc.backups, rc.saved_results, c.recovery)
 IN_ANY_FLEET = (

@@ -118,11 +118,16 @@ class Worker:
         return request, row
 
     def merge(self, request: Any, row: list[float], reply: Any) -> None:
-        """An earlier request stands in for the reply of a cache that may be behind."""
+        """An earlier request stands in for the reply of a cache that may be behind.
+
+        A cache that read a token would stop vouching, so it merges one that is unreadable.
+        """
         ours, theirs = ({s.experiment: s for s in r.stamps} for r in (request, reply))
+        if self.spec["vouches"]:
+            theirs = {}
         for name in NAMES:
             row[ROW_FIELDS.index(f"{name}.foreign")] = 1 if ours.get(name) != theirs.get(name) else 2
-        request.merge(reply.token)
+        request.merge(b"" if self.spec["vouches"] else reply.token)
 
     def finish(self, request: Any, row: list[float]) -> None:
         value = self.random.uniform(-10, 1000)
@@ -257,7 +262,7 @@ class Worker:
                         slow, (tick + luck * 300 * SECOND, luck, self.leave_open(request, row), row)
                     )
                     continue
-                if luck < 0.05 and not spec["vouches"]:
+                if luck < 0.05:
                     self.merge(request, row, reply)
                 elif luck < 0.052:
                     reply = self.stand_in()

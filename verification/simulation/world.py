@@ -94,10 +94,7 @@ class World:
                 raise StuckError(f"{len(unsealed)} blocks did not seal, first {unsealed[0]}")
             await asyncio.sleep(1)
             await self.users.read()
-            running = {node.client.stream for node in self.nodes if not (node.process.dead or node.finished)}
             for client in self.evidence.clients.values():
-                if client.stream in running:  # It is catching up, and each mark would end its connection.
-                    continue
                 if client.abandoned and (owner := self.install.owner(shard := self.install.shard_of(client))):
                     view = owner.server.shards[shard].view()
                     if any(client.stream in waiting.streams for waiting in view.waiting):

@@ -1,0 +1,46 @@
+# The tests that had been eased
+
+A model reviewer listed the tests that were eased from 992ea88 to 4a91c99c, and the expected failures that were changed to assert their fault.
+This is the present state of each. Paths are under tests/, or else under verification/.
+
+## Put back
+
+| Test | It had become | Now |
+|---|---|---|
+| promise_check/losing_arm.py | A workload with no slow or mixed requests | It has them, and the loss must halt. Its verdict may be `withheld`, so `plain-loss` keeps the light workload and demands `worse`. |
+| promise_check/worker.py | Caches that vouch merged no tokens. | Every node merges on 4% of requests. A cache that read a token would stop vouching, so those merge an unreadable one. |
+| promise_check/read_checks.py | Suspended cells of the grid were skipped. | They must be sealed like any other. Only a block that still runs, or that a halt ended, may show as suspended before its seal. |
+| simulation/world.py | The operator spared nodes that were catching up. | It marks them too. |
+| agent/test_true_settings | A request every 5 ms, and none recorded while the cache was frozen or dead | Every 2 ms, and recorded through a freeze with what the cache holds. A dead process holds no setting to record. |
+| agent/test_halt_reach | `halt` named only a frozen worker. | It names a killed one too, until that is marked. |
+| node/test_on_flip_endings, test_green | A child began a request before it had to leave treatment. | It need begin none. |
+| node/test_real_faults; agent/series/test_clock_put_right | Only a restore undid a wrong date. | `clock --accept` does. |
+| upgrade/test_halt_through_an_old_server | Deleted | The same four cases, against the fields that 0.6.0 reads |
+| analysis/test_sheets | 12.5 among whole numbers was read. | It is refused. |
+
+## Replaced by a check that is as strict
+
+| Test | It had become | Now |
+|---|---|---|
+| promise_check/checks.py | `undriven` allowed exclusions, and nothing required any. | `vouching` requires them wherever a cache had the other arm applied. [The check of halts](many-halts.md) compares every included row with what served it. |
+| analysis/test_guardrails | The relative interval agreed with the absolute one within 3%. | Exact agreement was [the fault](relative-intervals.md). test_relative demands it where control is known exactly, and otherwise that each end solves Fieller's equation, to the old tolerance. |
+| analysis/test_rule | Any of nine early looks ended at -100%. | test_relative demands it of each look that has ends. |
+| node/test_app_servers, for Celery | Its race between a kill and an exit was off. | [Two cases](telling-of-deaths.md) force each outcome, and demand no death and exactly one. |
+
+## Held by an expected failure
+
+| Test | It had become | The expected failure |
+|---|---|---|
+| promise_check/ending_checks.py | It excuses a killed process's last 13 s. | `test_a_request_that_began_just_before_its_process_was_killed_is_counted` |
+| server/test_unknown_nodes | Seals name no newborn or clone. | `test_seals_name_a_node_that_is_cut_off_before_a_server_knows_of_it` |
+
+## The old test was wrong
+
+| Test | It demanded | Why that was wrong |
+|---|---|---|
+| simulation/checkers/counting.py | That no row from a true clock is excluded as `clock` | A round trip does not show on which leg it was slow. A true clock behind an even link gets the same bytes as a clock that is off behind an uneven one, and including both [counted 758 rows of the washout](bugs/slow-link-misdates-rows.md). `_is_vague` allows only rows within that error of a kept window's end. That one experiment's edge excludes another's rows is a fault, with `test_short_blocks_cost_a_far_node_nothing_in_the_middle_of_a_neighbour_s_long_block`. |
+| agent/test_cut_off_primary | Exclusion after a primary has closed its connections | Those are [the bytes of a crash](bugs/cut-off-primary-serves-on.md). For a primary that falls silent, exclusion is demanded again. |
+| node/test_app_servers, for Granian | That a starting worker obeys SIGTERM | uvloop [loses it without the SDK too](granian-lost-sigterm.md). |
+| agent/test_overlapping_agents | That the cache is on treatment whenever the staying agent is killed | That agent sets control for a moment, as the manual says. A kill then leaves nothing to name. The check of halts kills running agents at any moment. |
+| agent/test_deployments | That a slot moves to a server before the others know it for a primary | Valkey itself refused the test's command. The agent had no part in it. |
+| observe/test_metrics | That the main process's gauge is 0 once the probe fails | The probe also fails for any worker, which can miss the quorum first. What does hold is the reverse, which is asserted with no wait. |
