@@ -55,6 +55,6 @@ def restore_elsewhere(folder: Path, diary: Diary, count: int) -> None:
         wrong = [act for act in kept if not among(act, acts)]
         wrong += [act for act in acts if not among(act, kept) and act["at_us"] < since - 10**7]
         diary.expect("backups", "the restored history", [wrong, last["action"]], [[], "restore"])
-        Canary(servers, diary).sweep_all()
+        Canary(servers, diary).sweep_all(is_restored=True)
     finally:
         servers.down()

@@ -86,10 +86,15 @@ class Canary:
                 self.judge(server, self.read(server))
                 time.sleep(15 / len(self.servers.names))
 
-    def sweep_all(self) -> None:
+    def sweep_all(self, is_restored: bool = False) -> None:
+        """A restore ends the open block for good, and its own export must then have its rows."""
         for server in self.servers.names:
             self.servers.await_index(server, "experiments/brief/blocks")
-            self.judge(server, texts := self.read(server))
+            texts = self.read(server)
+            if is_restored:
+                own = texts.pop(f"/v1/experiments/open/clusters/{CLUSTER}/export")
+                self.diary.expect("backups", "a lost block's row is kept", bool(SPELLINGS.search(own)), True)
+            self.judge(server, texts)
             seen = {path.split("/")[-1] for path, text in texts.items() if re.search("97,?530", text)}
             unseen = sorted({"blocks", "0", "export"} - seen)
             self.diary.expect("secrecy", f"{server}: the sealed value was not found in", unseen, [])
