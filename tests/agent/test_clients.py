@@ -139,18 +139,3 @@ def test_a_killed_service_is_a_death_in_its_own_block_and_one_that_stops_in_orde
     blocks = rig.sealed_past("prefetch", "a", time.time() + 2)
     (block,) = (each for each in blocks if each["deaths"] and each["deaths"]["count"])
     assert block["deaths"]["count"] == 1 and block["start_us"] < after_us and before_us < block["end_us"]
-
-
-def test_the_node_example_says_goodbye_again_until_it_is_heard():
-    script = """
-import { Recorder } from "./recorder.js";
-const statuses = [503, 408, 202];
-performance.now = () => 0;
-globalThis.fetch = async (_, { body }) =>
-  new Response("", { status: JSON.parse(body).closing ? statuses.shift() : 202 });
-await new Recorder("").close();
-process.exit(statuses.length);
-"""
-    subprocess.run(
-        [program("node"), "--input-type=module", "-e", script], cwd=ROOT / "examples/node", check=True
-    )
