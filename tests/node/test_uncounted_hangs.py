@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.node.test_deaths import batches
 from tests.node.test_unrecorded import unrecorded
 from tests.node.world import World
 from verification.simulation.loop import simulated
@@ -19,18 +20,33 @@ async def test_a_process_that_hangs_from_its_first_request_is_counted():
         assert unrecorded(world.platform) == {hung.stamps[0].block: 1}
 
 
+@pytest.mark.parametrize(("role", "served"), [("app", 2), ("cache", 1)])
 @simulated
-async def test_a_node_that_only_hands_out_arms_counts_a_long_request_only_while_it_holds_it():
+async def test_the_last_request_of_an_idle_handler_that_records_nothing_is_no_hang(role, served):
+    with World() as world:
+        node = await world.ready_node(role=role)
+        for _ in range(served):
+            request = node.begin()
+            request.arm("eviction")
+        await asyncio.sleep(40)
+        assert {batch.unrecorded for batch in batches(world.platform)} == {None}
+
+
+@pytest.mark.parametrize("records", [False, True])
+@simulated
+async def test_a_first_request_that_seemed_to_hang_is_taken_back(records):
     with World() as world:
         node = await world.ready_node()
         await asyncio.sleep(1)
-        held = [node.begin()]
-        for expected in {held[0].stamps[0].block: 1}, {}:
-            for _ in range(40):
-                node.begin().arm("eviction")
-                await asyncio.sleep(1)
-            assert unrecorded(world.platform) == expected
-            held.clear()
+        request = node.begin()
+        await asyncio.sleep(25)
+        assert unrecorded(world.platform)
+        if records:
+            request.record(n=1)
+        else:
+            request = node.begin()
+        await asyncio.sleep(40)
+        assert unrecorded(world.platform) == {}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count is as of its last batch")

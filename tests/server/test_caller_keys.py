@@ -27,3 +27,9 @@ async def test_a_caller_with_no_grant_is_believed_only_if_its_token_works_for_th
     carrier = StampCarrier(CLUSTER, "back", lambda: back.signing_keys + back.caller_keys)
     members = {token: StampCarrier(CLUSTER, token).member(b"\x90", 0) for token in (*credentials, "stranger")}
     assert [token for token, member in members.items() if carrier.token_in(member, 0)] == ["front"]
+
+
+def test_a_caller_with_no_grant_signs_under_the_same_key_as_in_0_6_0():
+    carrier = StampCarrier("c", "shared")
+    for member in "switchback.c=kA;signed=0.49303ddd8c9a864c8b6bffa4", carrier.member(b"\x90", 0):
+        assert carrier.token_in(member, 0) == b"\x90"

@@ -4,7 +4,8 @@
 changes are reported, so a request may begin in one process or stream and end in another.
 
 A node that has recorded nothing may only be handing out arms. Or it may have hung at its first request, and
-then it still holds that. So it counts only the requests that it holds, once one has lasted a whole turn.
+then it still holds that. So it counts once it has held a request for a whole turn, unless it has ever let go
+of one that had not ended. If it does that later, it takes its counts back.
 """
 
 import sys
@@ -40,13 +41,12 @@ renew_lock()
 class Words(NamedTuple):
     open: memoryview
     freed: memoryview
-    """Of the open requests, those that the app no longer holds."""
+    """The node's requests that the app let go of before they had ended."""
 
 
 class _Count(NamedTuple):
     blocks: tuple[tuple[str, int], ...]
     word: "array[int]"
-    freed: "array[int]"
     handle: "weakref.ref[memoryview]"
     """Once this is dead, no request can change the word."""
 
@@ -57,9 +57,10 @@ class OpenRequests:
     def __init__(self) -> None:
         self.is_measuring = False
         """Until the node has recorded something, it may be there only to hand out arms or tokens."""
-        self.has_held = False
-        """It has held some request from one call of `look_for_held` to the next."""
-        self._open_before: dict[int, int] = {}
+        self._freed = array("q", [0])
+        self._held: list[Unrecorded] | None = None
+        """What it has reported since it seemed to hang, with nothing recorded."""
+        self._had_open = False
         self.has_uncounted = False
         """It has recorded a request that it did not count, so its counts would pass for complete."""
         self._counts: dict[int, _Count] = {}
@@ -73,30 +74,41 @@ class OpenRequests:
             self._add(((each.experiment, each.block),), each.change)
 
     def look_for_held(self) -> None:
+        """Call it once a turn."""
         with _lock:
             counts = self._counts.copy()
-        before, self._open_before = self._open_before, {key: each.word[0] for key, each in counts.items()}
-        self.has_held |= any(
-            each.freed[0] < min(before.get(key, 0), self._open_before[key]) for key, each in counts.items()
-        )
+        had_open, self._had_open = self._had_open, any(each.word[0] > 0 for each in counts.values())
+        if had_open and self._had_open and not self._freed[0]:
+            self._held = self._held or []
+
+    def take_held(self) -> tuple[Unrecorded, ...] | None:
+        """`take`, for a node that has recorded nothing. None if it does not count."""
+        if (held := self._held) is None:
+            return None
+        if self._freed[0]:
+            self._held = None
+            self.put_back(held)
+            return tuple(Unrecorded(each.experiment, each.block, -each.change) for each in held)
+        changes = self.take()
+        self._held = [*held, *changes]
+        return changes
 
     def take(self) -> tuple[Unrecorded, ...]:
         """The changes since the last call."""
         changes = Counter[tuple[str, int]]()
-        for blocks, word, freed, _ in self._sweep():
-            let_go = take_word(freed)
-            if change := take_word(word) - (0 if self.is_measuring else let_go):
+        self._held = None
+        for blocks, word, _ in self._sweep():
+            if change := take_word(word):
                 changes.update(dict.fromkeys(blocks, change))
         return tuple(Unrecorded(*block, change) for block, change in changes.items() if change)
 
     def _add(self, blocks: tuple[tuple[str, int], ...], change: int) -> Words:
-        if not (self.is_measuring or self.has_held):  # Nobody takes these, so they would pile up.
+        if not self.is_measuring and self._held is None:  # Nobody takes these, so they would pile up.
             self._sweep()
         handle = memoryview(word := array("q", [change]))
-        freed = array("q", [0])
         with _lock:
-            self._counts[next(self._numbers)] = _Count(blocks, word, freed, weakref.ref(handle))
-        return Words(handle, memoryview(freed))
+            self._counts[next(self._numbers)] = _Count(blocks, word, weakref.ref(handle))
+        return Words(handle, memoryview(self._freed))
 
     def _sweep(self) -> Iterable[_Count]:
         """Returns them all, and forgets those that can no longer change."""

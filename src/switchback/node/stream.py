@@ -253,7 +253,8 @@ class Stream(GrantHolder):
         """While it cannot send, an idle node piles up no empty batches. It makes one when it can."""
         if self._flip_reports:  # Or else one review would have all of a long outage to go through.
             self._flip_reports.review(self.grant_state, self._clock.monotonic_us())
-        if not self._source.open_requests.is_measuring:
+        # A cache that hangs holds up requests which other nodes count.
+        if self.spool.origin.role != "cache" and not self._source.open_requests.is_measuring:
             self._source.open_requests.look_for_held()
         caught_up, watermark_us = self.link.caught_up, self.spool.progress.watermark_us
         self.cut(heartbeat=caught_up)
@@ -306,11 +307,12 @@ class Stream(GrantHolder):
 
     def _count_requests(self, table: Table) -> None:
         requests, board = self._source.open_requests, self.children and self.children.board
-        if board and board.is_measuring:
+        if requests.is_measuring or (board and board.is_measuring):
             requests.is_measuring = True
-        if requests.is_measuring or requests.has_held:
             noted = [each for note in table.notes for each in note.unrecorded]
             self.spool.note_unrecorded([*requests.take(), *noted])
+        elif (held := requests.take_held()) is not None:
+            self.spool.note_unrecorded(held)
         if requests.has_uncounted or (board and board.has_uncounted):
             self.spool.progress.unrecorded = None
 

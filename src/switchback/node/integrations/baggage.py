@@ -6,6 +6,9 @@ Anyone can send a header, so a member counts only if a node of the cluster signe
 
 Any other is ignored. Other people's members are passed on only if they follow the standard's grammar, which
 every HTTP client accepts.
+
+A node with no grant has no stamps, and signs with its token. For nodes with other tokens, its STAMPS end in a
+second tag, under its caller key.
 """
 
 import base64
@@ -28,6 +31,7 @@ MAX_BYTES = 7168
 FRESH_US = 10 * SECOND_US
 """Whoever we call sees a signed member, and must not be able to use it in a later block."""
 
+_NO_STAMPS = "kA"
 _KEY = r"[!#$%&'*+.^_`|~0-9A-Za-z-]++"
 _VALUE = r"[ \t]*+=[ \t]*+[\x21\x23-\x2b\x2d-\x3a\x3c-\x5b\x5d-\x7e]*+"
 _MEMBER = re.compile(rf"({_KEY}){_VALUE}(?:[ \t]*+;[ \t]*+{_KEY}(?:{_VALUE})?)*+")
@@ -41,10 +45,13 @@ class StampCarrier:
         """`granted` gives the keys from the servers, of which the first signs. All nodes have the same."""
         self._granted = granted
         self.key = PREFIX + quote(cluster, safe="")
-        self._own_key = caller_key(cluster, token_hash(node_token))
+        self._own_key = f"{self.key}={node_token}".encode(errors="surrogateescape")
+        self._caller_secret = _derived(caller_key(cluster, token_hash(node_token)))
 
     def member(self, token: bytes, now_us: int) -> str:
         stamps = base64.urlsafe_b64encode(token).decode().rstrip("=")
+        if stamps == _NO_STAMPS and not self._granted():
+            stamps += _tag(stamps, str(now_us), self._caller_secret)
         return f"{self.key}={stamps};signed={now_us}.{_tag(stamps, str(now_us), next(self._secrets()))}"
 
     def token_in(self, header: str, now_us: int) -> bytes | None:
@@ -54,10 +61,17 @@ class StampCarrier:
         if not (signed := _SIGNED.fullmatch(unquote(value.strip()))):
             return None
         stamps, time_us, tag = signed.groups()
-        tags = (_tag(stamps, time_us, secret) for secret in self._secrets())
-        if abs(now_us - int(time_us)) > FRESH_US or not any(hmac.compare_digest(tag, each) for each in tags):
+        if abs(now_us - int(time_us)) > FRESH_US:
             return None
-        return base64.urlsafe_b64decode(stamps + "==")
+        if self._is_signed(stamps, time_us, tag) or (
+            stamps.startswith(_NO_STAMPS)
+            and self._is_signed(_NO_STAMPS, time_us, stamps.removeprefix(_NO_STAMPS))
+        ):
+            return base64.urlsafe_b64decode((_NO_STAMPS if stamps.startswith(_NO_STAMPS) else stamps) + "==")
+        return None
+
+    def _is_signed(self, stamps: str, time_us: str, tag: str) -> bool:
+        return any(hmac.compare_digest(tag, _tag(stamps, time_us, secret)) for secret in self._secrets())
 
     def _secrets(self) -> Iterator[bytes]:
         return map(_derived, (*self._granted(), self._own_key))
