@@ -9,6 +9,8 @@
 **Fix.** Each cut checks the rows that it reads. If they fail, they are declared as dropped, and the page is replaced. The slots say how many cuts were logged, and each ends in a mark.
 Calling every torn record a loss was the other option. It names losses that did not happen, and misses a log that was cut between two records.
 
+With the reading of its page, a request took 304, 288 and 314 ns before, and 312, 331 and 319 ns after, in alternate runs on a loaded machine.
+
 A file of slots that is deleted before its first cut, or that turns to zeros throughout, still goes unnamed.
 
 **Tests.** `tests/node/test_damaged_spools.py`.

@@ -8,5 +8,8 @@
 
 **Fix.** Each signed stamp says whether its client had asked for that experiment, and the agent that records it takes that over. Taking any stamp for an ask would let one
 experiment's flag vouch for another's. The field is appended to the stamp, so agents of 0.6.0 still read it during an upgrade.
+In three alternate runs on a loaded machine, signing took 3.0, 2.6 and 2.8 µs before, and 3.4, 3.6 and 3.7 µs after. Reading a measurement took 11.1, 9.8 and 9.2 µs, and then 9.4, 10.0 and 10.1 µs.
 
-**Test.** `test_rows_that_were_evaluated_at_another_agent_have_asked`.
+At first that held for all the agent's unnamed clients from then on. A model tester showed that one retry of a canary's then hid them, so it holds only for that call, or its named client.
+
+**Tests.** `test_rows_that_were_evaluated_at_another_agent_have_asked` and `test_a_retry_asks_only_for_its_own_rows`.

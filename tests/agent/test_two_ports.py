@@ -141,3 +141,11 @@ async def test_a_look_before_the_start_is_no_ask():
     agent = Agent(world)
     await asyncio.sleep(1)
     assert await agent.evaluate() and agent.port.asked == ()
+
+
+@simulated
+async def test_a_retry_asks_only_for_its_own_rows():
+    first, second = await two_agents()
+    for stamp, asked in (await first.evaluate(), True), (None, ()):
+        await second.record(stamp, client=None)
+        assert second.rows_asked == asked

@@ -96,6 +96,8 @@ class Port:
         self._clock = clock
         self._moment = _Moment(GrantState(), 0)
         self._asks = Asks()
+        self._evaluated: set[str] = set()
+        """Of those, the ones that were asked for here. Any client with no name may have done so."""
 
     @property
     def asked(self) -> tuple[str, ...] | None:
@@ -153,6 +155,7 @@ class Port:
             self._moment = _Moment(grant_state, now_us)
         moment = self._moment
         so_far = self._note_asked(client, moment.experiments_of(key))
+        self._evaluated |= so_far
         issued_us = grant_state.fix.at(now_us).middle_us
         signed = self._signer.sign(SignedStamps(moment.stamps, issued_us, so_far, watched))
         if key is None:
@@ -202,7 +205,9 @@ class Port:
         found = Sorted()
         for _ in sort_out(call, self._signer, now.middle_us, self._clock.wall_us(), found):
             await asyncio.sleep(0)
-        if (so_far := self._note_asked(call.client, found.asked)) != self._asks.names and call.client:
+        self._evaluated &= self._asks.names
+        so_far = self._note_asked(call.client, found.asked if call.client else found.asked | self._evaluated)
+        if so_far != self._asks.names:
             found.client_asked = tuple(sorted(so_far)[:MAX_GROUPS])
         outcome, unstamped, stale = await self._shipper.submit(
             call.id, blake3(body).digest(16), found, len(body)
