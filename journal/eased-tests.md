@@ -16,6 +16,8 @@ This is the present state of each. Paths are under tests/, or else under verific
 | node/test_on_flip_endings, test_green | A child began a request before it had to leave treatment. | It need begin none. |
 | node/test_real_faults; agent/series/test_clock_put_right | Only a restore undid a wrong date. | `clock --accept` does. |
 | upgrade/test_halt_through_an_old_server | Deleted | The same four cases, against the fields that 0.6.0 reads |
+| agent/series/test_increases, late series | They brought no past under `added`. | Their pasts are back. |
+| halting/test_after_incidents; calibration's halting_world.py | A new watch was given the usual levels. | Each also has a watch that knows none. |
 | analysis/test_sheets | 12.5 among whole numbers was read. | It is refused. |
 
 ## Replaced by a check that is as strict
@@ -32,7 +34,10 @@ This is the present state of each. Paths are under tests/, or else under verific
 | Test | It had become | The expected failure |
 |---|---|---|
 | promise_check/ending_checks.py | It excuses a killed process's last 13 s. | `test_a_request_that_began_just_before_its_process_was_killed_is_counted` |
-| server/test_unknown_nodes | Seals name no newborn or clone. | `test_seals_name_a_node_that_is_cut_off_before_a_server_knows_of_it` |
+| server/test_unknown_nodes | Seals name no newborn or clone. | `test_seals_name_a_node_that_is_cut_off_before_a_server_knows_of_it`, for a newborn. It passes for a clone. |
+| halting/test_rules | 16 blocks, for 4 or 8 | `test_plain_harm_in_seals_halts_within_eight_blocks` |
+| analysis/test_bound | A hidden leak ships, with a caveat. | `test_a_leak_does_not_ship_when_rosters_show_that_a_restart_split_the_longest_hold` |
+| analysis/test_silences | Hangs ship if nobody counts requests. | `test_a_few_hangs_that_nobody_counts_do_not_ship`, with fewer hangs than the old test's tenth |
 
 ## The old test was wrong
 
@@ -44,3 +49,15 @@ This is the present state of each. Paths are under tests/, or else under verific
 | agent/test_overlapping_agents | That the cache is on treatment whenever the staying agent is killed | That agent sets control for a moment, as the manual says. A kill then leaves nothing to name. The check of halts kills running agents at any moment. |
 | agent/test_deployments | That a slot moves to a server before the others know it for a primary | Valkey itself refused the test's command. The agent had no part in it. |
 | observe/test_metrics | That the main process's gauge is 0 once the probe fails | The probe also fails for any worker, which can miss the quorum first. What does hold is the reverse, which is asserted with no wait. |
+
+## Not put back
+
+The models that fixed these areas give the reasons below. Nobody else has checked them.
+
+| Test | It still allows | The reason given |
+|---|---|---|
+| agent/series/test_increases | One restart goes unnamed. | It has the bytes of an idle page. |
+| The same, in random blocks | The first uncounted increase is named from second 4, and not 0. | Its series begins then. |
+| agent/series/test_copies, test_forks, test_split_exports | Copies and writers that share an id are named, and not counted exactly. | Exact counts needed the guesses that f6413045 deleted. |
+| agent/series/test_contract | Wrong answers for a swap that is a little ahead, a small past and a dropped delta | A healthy source sends the same bytes. |
+| halting/test_suspending, test_quiet_harm | Treatment resumes after hours, and not within 1,000 or 1,200 s. | [Harm that heals in 20 minutes gives the same numbers.](bugs/six-hours-gave-harm-its-treatment-back.md) |

@@ -23,3 +23,13 @@ so a busy machine cannot make it outlast `--converges-within`. Each look is date
 
 ## Results
 
+All ran on 32 shared cores, at loads of 20 to 235.
+
+| Commit | Halts | False exits of 0 | Trials with a wrong arm | Never confirmed |
+|---|---|---|---|---|
+| 4a91c99c (0.6.0), by the first form | 71 | 3: idle children twice, and a rollout | 1: a moved address | 0 |
+| 4a91c99c, by the test in CI | 6 | 1: an idle child | 1: a primary that was cut off | 0 |
+| ad6faf03, by the first form | 200 | 0, but for the two exiting processes | 1: 26 rows in the 0.7 s after an address moved | 0 |
+| a10ce000, seed 2 | 200 | 0 | 0, in 257,573 rows | 2: a restart that was taken for a moved address, and [a replaced agent](bugs/replaced-agent-outlasts-its-lease.md) |
+
+The three faults that it found after 0.6.0 have since been fixed. 200 halts took 13 to 20 minutes. The six in CI take one minute, and passed 20 runs in a row.

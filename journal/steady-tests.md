@@ -112,6 +112,27 @@ A model that wrote none of them read the changes up to 61a0b785, and ran nothing
 | Test | Cause | Now |
 |---|---|---|
 | `test_every_port_is_on_loopback_and_needs_credentials` failed once, at a load of over 100. | Its set-up gave a reader that was only starting 3 s to make a page. | It waits until the reader has started. No check changed. |
+| The Valkey example's test had only five usable pairs, in 1 of 14 runs. | Its 12 caches, 6 pods, agent and client shared one session's CPU. At loads of over 100, searches took 120 ms for 20. | Each has its own session. Searches take 30 ms at a load of 115, and 20 runs in a row passed. |
+| The promise check's `secrecy`, after a restore | It took a lost block's row in its own export for a leak. | It demands that row there, and still nowhere else. |
+
+The example's test can still fail by chance, perhaps once in 50 runs on a busy machine. Its truth has an error of its own, and the worst of the 20 runs used 90% of the limit.
+At a load of about 200 on 32 cores, the chart's test failed with servers that could not reach etcd in time, and its 20 runs were given up.
+
+These tests changed with the fixes from ad6faf03 to e311ba08. A model that wrote none of them read the changes, and accepted all but the last two.
+
+| Tests | Change |
+|---|---|
+| agent/test_late_writes; the rollback by hand | Tests of a deleted class became tests of the real driver. A newcomer must now leave treatment alone. |
+| agent/test_whose_debt | Its sleep of a second is gone. |
+| agent/series/test_names, test_matching | A deploy breaks the connection. A missing term is named through the real ledger. |
+| A wrong sum; a job that shuts down early; a stray in the only minute; a death amid dozens at its time | What still fails stays an expected failure. |
+| Former expected failures for a restarted owner, a restarting watch, a first block's harm, `preexec_fn`, the witness, baggage, a retry elsewhere, two histories and old seals | They were rewritten on the real parts, or on data that a release really wrote. |
+| halting/test_proof, test_sight | They begin with nothing usual, so they expect exactly one suspension for that, or first run control. |
+| A large loss under contamination | It must halt and be `withheld`, as the manual says, and not `worse`. |
+| deploy/test_lost_objects; backup/test_s3; server/test_large_inputs | They allow for the copies of recent objects, and for spare shards. |
+| node/test_unvouched_caches; the simulation's check of unconfirmed spans | Stricter |
+| `test_no_block_runs_twice_though_the_servers_wall_clocks_stood_still_too` | **Weaker** than the expected failure that it replaces, since nodes' time is still set back. That is now [a stated limit](no-clock-on-its-own-word.md). |
+| `test_a_hang_in_a_hold_does_not_ship_though_control_has_lulls_as_long` | **Weaker:** it has eight hung requests, or a death. A silence with neither still ships, as the manual says. Its seals are those of a test that must ship. |
 
 [The tests that had been eased](eased-tests.md) have their own page.
 
