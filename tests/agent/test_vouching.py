@@ -153,6 +153,14 @@ async def test_an_agent_that_replaces_another_writes_nothing_until_that_has_left
     assert await agent.run(20)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a flip that is yet to be made.")
+async def test_a_rollback_that_no_agent_has_read_yet_stands_as_another_starts():
+    last = CacheState(0, pending_restore=ON_TREATMENT.encode(), agent=1, undone_us=0)
+    agent = Driven(pool := Pool(CONTROL, takes_s=0), last, is_shared=True)
+    await agent.run(5)
+    assert len(pool.changes) == 1
+
+
 def test_the_ledger_keeps_a_leaving_agent_s_word_though_the_other_has_spoken_since():
     targets = Targets()
     for state in CacheState(9, undone_us=0), CacheState(8, undone_us=7), CacheState(10, undone_us=0):

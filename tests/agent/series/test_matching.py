@@ -247,3 +247,12 @@ def test_an_attribute_that_a_deploy_under_one_id_has_renamed_is_no_zero():
     for at_s in 10, 20:
         bench.export(counter("asked", (5, at_s, at_s, {"status": "500"})))
     assert bench.settle().included("m") == (0, 0) and "has the label code" in bench.said("m")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Another request may have the old name.")
+def test_a_metric_that_a_deploy_under_one_id_has_renamed_is_no_zero():
+    bench = Bench(ratio("m", "errors", "asked"))
+    bench.export(counter("asked", (-900, 0, 5)), counter("errors", (-900, 0, 0)))
+    for at_s in 10, 20:
+        bench.export(counter("asked", (5, at_s, at_s)), counter("failures", (5, at_s, at_s)))
+    assert bench.settle().included("m.unmatched")[0] == bench.included("m")[0]
