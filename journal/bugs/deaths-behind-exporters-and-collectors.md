@@ -14,8 +14,8 @@ if its own connection broke too.
 
 A model tester of the fix found that a bare `up` on Prometheus's `/federate` was still ignored. It is heeded if it has an `instance` label, which an app's own has not.
 
-A process with only gauges has died if a connection that it had kept breaks, and its next export is late. A job that is too short to show its timer has shut down if its connection closes within 2 s of its export,
-unless its service exports so often that any crash would do that. Its blocks still wait for three intervals.
+A process with only gauges has died if a connection that it had kept breaks, and its next export is late. A job that has exported only once has shut down if its connection closes within 2 s of its export,
+unless its service exports so often that any crash would do that. Its blocks still wait for three intervals. The rule first covered three exports, and a model tester showed that it hid a crash after the third. One just after the first is still hidden.
 
 **Behind a Collector no fix is possible,** since only times are left. Each case has an expected failure.
 

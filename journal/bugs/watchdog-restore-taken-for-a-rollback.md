@@ -12,6 +12,9 @@
 One that stops, and a watchdog, report when they replaced treatment (`undone_us`). The agent that stays lifts only the rollbacks that it saw after that, and holds control as above.
 An agent of 0.6.0 reports nothing, so its leaving stands for that word, for the 10 s before.
 
+**What that first missed,** as a model tester of the fix showed. A word that came late excused a later rollback by hand, so one from before treatment was last applied is now ignored.
+A survivor raced its killed twin's watchdog, so it now holds control whenever it finds itself alone. And a watchdog whose folder a new agent took left without a word.
+
 To leave the target to the agent that stays was rejected: two that stop together would each leave it to the other, on treatment.
 
 **Cost.** An overlapping handover excludes `--timeout` and 2 s, where it took a moment. If the one that leaves cannot reach a server, its control stands as a rollback, and `status` says so.

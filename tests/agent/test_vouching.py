@@ -1,6 +1,7 @@
 """A span is vouched for only if the arm truly served in it. The driver runs on a clock of the test's."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -12,7 +13,7 @@ from switchback.agent.targets.observer import Look, Observer
 from switchback.agent.targets.pending import PendingRestore
 from switchback.agent.targets.specs import CommandSpec
 from switchback.agent.targets.target import Reading, Usage
-from switchback.agent.targets.watchdog import Duty
+from switchback.agent.targets.watchdog import Duty, Orders, _Restorer
 from switchback.clock import Interval
 from switchback.ledger.targets import Targets
 from switchback.node.stamper import Choice, Decision
@@ -59,7 +60,7 @@ class Driven:
     """A new agent in a treatment block. `last` is what the ledger has."""
 
     def __init__(self, pool, last, folder=PendingRestore(), is_shared=False):  # noqa: B008
-        self.pool, self.grant = pool, SimpleNamespace(name_is_shared=is_shared, cache=last)
+        self.pool, self.grant = pool, SimpleNamespace(name_is_shared=is_shared, cache=last, experiments=())
         run = SimpleNamespace(version=1, settings=ARMS)
         experiments = [SimpleNamespace(name="e", halted=False, start_us=0, runs=[run])]
         self.stream = stream = Mock(first_state=last, question=None, halted_here=False, news=asyncio.Event())
@@ -113,7 +114,7 @@ async def test_a_rollback_by_hand_stands_though_another_agent_starts_or_stops_ab
     assert await agent.run(5)
     for turn, is_shared in enumerate([False, True, False]):
         hear(agent, S, is_shared)
-        await agent.run(3)
+        await agent.run(9)  # One that finds itself alone first holds control.
         if turn == rolled_back_in:
             pool.set(CONTROL)
             changes = list(pool.changes)
@@ -159,6 +160,33 @@ async def test_a_rollback_that_no_agent_has_read_yet_stands_as_another_starts():
     agent = Driven(pool := Pool(CONTROL, takes_s=0), last, is_shared=True)
     await agent.run(5)
     assert len(pool.changes) == 1
+
+
+async def test_a_word_from_before_treatment_was_last_applied_excuses_no_rollback():
+    agent = Driven(pool := Pool(CONTROL, takes_s=0), None)
+    assert await agent.run(20)
+    pool.set(CONTROL)
+    await agent.run(1)
+    hear(agent, S // 2)
+    assert not await agent.run(30)
+
+
+async def test_an_agent_that_finds_itself_alone_lets_the_other_s_watchdog_finish():
+    agent = Driven(pool := Pool(CONTROL, takes_s=15), None, is_shared=True)
+    await agent.run(30)
+    pool.set(CONTROL)
+    hear(agent, 0)
+    assert await agent.run(50)
+    (control_us, _), (treatment_us, _) = pool.changes[-2:]
+    assert treatment_us - control_us > 15 * S
+
+
+def test_a_watchdog_that_has_set_control_says_so_though_a_new_agent_has_its_folder(tmp_path):
+    spec = Mock(open=lambda: Pool(TREATMENT, takes_s=0), converges_us=0, timeout_s=3)
+    restorer = _Restorer(Orders(0, str(tmp_path), spec, 1), Duty(ON_TREATMENT))
+    restorer.step()
+    restorer._turn, restorer._tell = lambda: contextlib.nullcontext(False), Mock()
+    assert not restorer.restore() and restorer._tell.called
 
 
 def test_the_ledger_keeps_a_leaving_agent_s_word_though_the_other_has_spoken_since():

@@ -256,3 +256,8 @@ def test_a_metric_that_a_deploy_under_one_id_has_renamed_is_no_zero():
     for at_s in 10, 20:
         bench.export(counter("asked", (5, at_s, at_s)), counter("failures", (5, at_s, at_s)))
     assert bench.settle().included("m.unmatched")[0] == bench.included("m")[0]
+
+
+def test_a_sum_whose_terms_have_yet_to_take_their_labels_lacks_nothing():
+    rule = gauge("m", 'ready{queue="a"} + delayed{queue="a"}')
+    assert twice(Bench(rule), 'ready{queue="b"} 1\ndelayed{queue="b"} 1').meter.lacks == (("m", 0),)

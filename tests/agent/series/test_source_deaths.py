@@ -211,3 +211,10 @@ def test_each_process_on_a_federated_page_has_its_own_value_of_a_gauge():
         series = (f'memory{{instance="{each}",kind="{kind}"}}' for each in "abc" for kind in "xy")
         bench.scrape(at_s, "".join(f"{each} 25 {us(at_s) // 1000}\n" for each in series))
     assert bench.values["memory"][0] == [50] * 30
+
+
+def test_a_process_that_is_killed_just_after_its_third_export_has_died():
+    bench = Bench(ratio("m", "asked", "asked"))
+    for at_s in 5, 10, 15:
+        bench.export(counter("asked", (0, at_s, at_s)), **ID)
+    assert bench.cadence.ending(0) == "unread"

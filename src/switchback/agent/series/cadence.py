@@ -140,9 +140,9 @@ class Cadence:
 
     @property
     def _is_young(self) -> bool:
-        """Its timer has yet to show, and is probably so slow that few crashes come just after an export."""
+        """It has exported once, and its timer is probably so slow that few crashes come just then."""
         every_us = statistics.median_high(self._peers_us) if self._peers_us else self.every_us
-        return not (self._gaps_us and len(self._peers_us) > 1) and every_us > 2 * EXIT_WITHIN_US
+        return not self._gaps_us and every_us > 2 * EXIT_WITHIN_US
 
     @property
     def may_idle(self) -> bool:

@@ -87,6 +87,8 @@ class Matching:
                 self._meanings[term.rule, term.selector.name].add(f"{kind} in {unit}" if unit else kind)
                 self._units[term] = unit
             new, old = _evidence(term, family, page, rules), before.get(term)
+            if new.grade >= Grade.ZERO and not term.rule.per:
+                self._possible[term].add(None)
             if new.grade >= Grade.ZERO and family:
                 self._matched_us[term] = family[0][1].end_us
             since_us = self._matched_us.get(term, 0)
@@ -107,14 +109,15 @@ class Matching:
 
     def lacks(self) -> dict[str, int]:
         """For each sum of which the source has a term, a bit for each that none of the agent's has shown."""
-        by_metric: dict[str, list[Term]] = defaultdict(list)
+        by_rule: dict[SeriesRule, list[Term]] = defaultdict(list)
         for term in self._evidence:
-            by_metric[term.rule.metric] += [] if term.rule.per else [term]
-        return {
-            metric: sum({1 << at % _BITS for at, term in enumerate(terms) if not self._possible.get(term)})
-            for metric, terms in by_metric.items()
-            if len(terms) > 1 and any(self._evidence[term].grade >= Grade.ZERO for term in terms)
-        }
+            by_rule[term.rule] += [] if term.rule.per else [term]
+        bits: dict[str, int] = defaultdict(int)
+        for rule, terms in by_rule.items():
+            if len(terms) > 1 and any(self._evidence[term].grade >= Grade.ZERO for term in terms):
+                for at, term in enumerate(terms):
+                    bits[rule.metric] |= (not self._possible.get(term)) << at % _BITS
+        return bits
 
     def findings(self) -> dict[str, Finding]:
         by_rule: dict[SeriesRule, dict[Term, _Evidence]] = defaultdict(dict)
@@ -138,7 +141,7 @@ class Matching:
         if (best := max(tops or counts)).grade is Grade.WRONG:
             return Finding("blind", best.text, "invalid")
         for term in (term for term, each in terms.items() if each.grade >= Grade.ZERO):
-            self._possible[term].add(self._source if rule.per else None)
+            self._possible[term].add(self._source)
         if unseen := [each for term, each in terms.items() if not self._possible.get(term)]:
             fix = "If the name and labels are right, have the service export that series as 0"
             return Finding("absent", f"{unseen[0].text}. {fix}", "unmatched")

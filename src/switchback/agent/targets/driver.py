@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
 from switchback.agent.targets import dry_run, left_behind
+from switchback.agent.targets.cut_short import owing_for_cut_short
 from switchback.agent.targets.handovers import Handovers, LastWatchdog
 from switchback.agent.targets.keeper import Keeper
 from switchback.agent.targets.membership import Membership
@@ -241,6 +242,9 @@ class Driver:
         step = choose(before, wanted, observed, now_us, self._watch.orders.spec.converges_us)
         if now := self._stream.now():
             self._handovers.note(step.state.rolled_back - before.rolled_back, now.high_us)
+            served = step.state.settings_in(Phase.SERVING) - before.settings_in(Phase.SERVING)
+            if step.state.treated - (before.treated - served):
+                self._handovers.note_treatment(now.low_us)
         granted = {grant.name for grant in self._stream.grant_state.experiments}
         self._state = step.state._replace(rolled_back=step.state.rolled_back & granted)
         if isinstance(observed, Reading):
@@ -283,6 +287,9 @@ class Driver:
     def _inherit(self, reading: Reading | None) -> None:
         if self._stream.ready and not self._keeper.inherited:
             self._state = self._keeper.inherit(self._state, reading)
+            if first := self._stream.link.grant:
+                settings, last = self._target.settings, self._stream.first_state
+                self._state = owing_for_cut_short(self._state, settings, first, last)
             self._membership.observer = self._observer
             self._handovers, grant = Handovers(self._stream.first_state), self._stream.link.grant
             if self._keeper.is_from_elsewhere and not (grant and grant.name_is_shared):
@@ -307,6 +314,7 @@ class Driver:
             self._follow_others(grant, now.low_us)
         if self._observer.name_is_shared and not name_is_shared:
             self._distrust_ledger()
+            self._last_watchdog = LastWatchdog(self._clock.monotonic_us() + self._timeout_us)
         self._observer.name_is_shared = name_is_shared
         self._observer.follow(self._stream.grant_state, self._observer.hit_metric is not None)
 

@@ -43,6 +43,10 @@ class Handovers:
     def note(self, rolled_back: Collection[str], now_us: int) -> None:
         self._seen_us |= dict.fromkeys(rolled_back, now_us)
 
+    def note_treatment(self, now_us: int) -> None:
+        """It has been applied, or has come to serve. So no earlier write explains a later control."""
+        self._undone_us = max(self._undone_us, now_us)
+
     def may_explain(self, rolled_back: Collection[str]) -> bool:
         return not self._seen_us.keys().isdisjoint(rolled_back)
 
@@ -50,7 +54,7 @@ class Handovers:
         """The rollbacks that another's control explains, or None unless there is news of one."""
         undone_us = (latest and latest.undone_us) or 0
         if self._is_untold and self._overlaps and not overlaps:
-            undone_us = now_us - UNTOLD_US
+            undone_us = max(now_us - UNTOLD_US, self._undone_us + 1)
         self._overlaps, self._is_untold = overlaps, self._is_untold and overlaps
         if undone_us <= self._undone_us:
             return None
