@@ -14,7 +14,7 @@ from switchback.agent.series.scraper import _page
 from switchback.agent.series.units import spellings
 from switchback.errors import InputError
 from switchback.wire.series import SeriesRule
-from tests.agent.series.meters import Bench, Line, counter, gauge, level, ratio, rules, us
+from tests.agent.series.meters import Bench, Line, counter, gauge, level, ratio, rules, same_bytes_as, us
 from tests.agent.series.test_matching import twice
 
 TOOK = SeriesRule("took", "took", "", 1.0, ("low", "high"))
@@ -233,6 +233,18 @@ def test_a_namesake_is_not_counted_in_an_export_that_lacks_the_metric(selector, 
     bench = Bench(ratio("error", selector, "asked"))
     for at_s in range(10, 60, 10):
         counts = {"asked": 100, other: 20} | ({own: 3} if at_s == first_s else {})
+        bench.export(*(counter(name, (at_s - 10, at_s, n), delta=True) for name, n in counts.items()))
+    assert bench.settle().included("error") == (500, 3)
+
+
+@same_bytes_as("a rename in two deploys")
+@pytest.mark.parametrize(
+    ("selector", "other"), [("errors", "errors_total"), ("errors_total", "total_errors")]
+)
+def test_a_namesake_is_not_counted_behind_a_collector(selector, other):
+    (bench := Bench(ratio("error", selector, "asked"))).line = None
+    for at_s in range(10, 60, 10):
+        counts = {"asked": 100, other: 20} | ({"errors": 3} if at_s == 10 else {})
         bench.export(*(counter(name, (at_s - 10, at_s, n), delta=True) for name, n in counts.items()))
     assert bench.settle().included("error") == (500, 3)
 
