@@ -8,5 +8,6 @@
 
 **Fix.** The comparison also lists the keys that match no checksum. Members with such a key that another lacks cannot outvote it. A member that finds a sounder one makes that the leader,
 and is then replaced, if the others are a quorum. A new member compares as soon as it has caught up, so the damage spreads no further.
+Damaged members go one at a time, by name. A second model tester suspected that two could otherwise stop together.
 
 **Test.** `tests/deploy/test_comparing.py`.

@@ -1,4 +1,4 @@
-# Servers with an expired certificate sealed without the nodes that it kept out
+# Servers with an expired certificate sealed without the nodes that it kept out (open)
 
 **Found by** a model tester of the operator's tools.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Only a start or a renewal looked at the dates, and open connections outlast them.
 
-**Fix.** A launcher stops its server until the certificate is renewed. That is an outage like any other, for which nobody is named missing.
-It costs the nodes that were still connected their service. But no `halt` could have reached them, and now their leases end.
+**Fix.** None yet. We had the launcher stop its server until the certificate was renewed, and the tester's script then passed. But a second model tester showed that
+a wall clock which is ahead then stops a sound server, so that nobody can halt. That is worse, and it was undone. Doors could count the handshakes that nodes refuse instead.
 
-**Test.** `test_a_server_stops_while_its_certificate_has_expired`.
+**Test.** `test_a_server_stops_while_its_certificate_has_expired` is expected to fail.

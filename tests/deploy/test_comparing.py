@@ -16,9 +16,13 @@ BAD_KEY = [SUM, Pair(f"{PREFIX}tame".encode(), 5, b"noon")]
 BY_AN_EARLIER_RELEASE = [SUM, Pair(f"{PREFIX}time".encode(), 6, b"dusk")]
 
 
+class Member(str):
+    name = property(str)
+
+
 class Members:
     def __init__(self, **keys):
-        self.keys, self.leader = keys, "a"
+        self.keys, self.leader = {Member(name): each for name, each in keys.items()}, "a"
 
     async def pairs(self, member, revision, keys):
         await self.status(member)
@@ -50,7 +54,9 @@ class Members:
 async def test_two_that_share_their_damage_are_refilled_from_the_sound_one(damaged):
     members = Members(a=damaged, b=damaged, c=SOUND)
     assert await members.replaced(is_out_of_step) == []
-    assert (await members.replaced(), members.leader) == (["a", "b"], "c")
+    assert (await members.replaced(), members.leader) == (["a"], "c")
+    members.keys["a"] = SOUND
+    assert await members.replaced() == ["b"]
 
 
 async def test_a_damaged_member_that_the_quorum_needs_stays():

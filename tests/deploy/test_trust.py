@@ -149,6 +149,9 @@ async def test_a_member_that_failed_looks_again_for_those_of_an_earlier_release(
         assert len(looks) == member._failures
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It seals on without the nodes that it keeps out."
+)
 async def test_a_server_stops_while_its_certificate_has_expired(tmp_path, monkeypatch):
     make_bundles(install := Install(tmp_path / "prod"), SERVERS)
     bundle, events = install.bundle(SERVERS[0].name), []
@@ -162,15 +165,14 @@ async def test_a_server_stops_while_its_certificate_has_expired(tmp_path, monkey
         yield SimpleNamespace(wait=asyncio.Event().wait)
         events.append("stopped")
 
-    async def renewed():
-        if "stopped" in events:
-            raise EOFError
-        await asyncio.Event().wait()
-
     monkeypatch.setattr(launcher, "child", server)
     monkeypatch.setattr(launcher, "RENEWAL_POLL_S", 0)
     machine = launcher.Launcher(bundle, tmp_path / "data", "127.0.0.1")
-    machine._renewed, machine._let_serve = renewed, lambda *_: asyncio.Event().wait()
-    with pytest.raises(EOFError):
-        await asyncio.wait_for(machine._keep_server(None), 60)
-    assert events == ["started", "stopped"]
+    machine._let_serve = lambda *_: asyncio.Event().wait()
+    keeping = asyncio.create_task(machine._keep_server(None))
+    for _ in range(100):
+        await asyncio.sleep(0)
+    seen = list(events)
+    keeping.cancel()
+    await asyncio.wait([keeping])
+    assert seen == ["started", "stopped"]

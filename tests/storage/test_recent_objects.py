@@ -2,7 +2,7 @@
 
 import pytest
 
-from switchback.errors import UnavailableError
+from switchback.errors import DiskFullError, UnavailableError
 from switchback.segments import recent as recent_module
 from switchback.segments.bucket import parse_bucket
 from switchback.segments.expiry import Expiry
@@ -75,9 +75,9 @@ async def test_what_has_expired_is_not_put_back(mock, store, recent):
 
 async def test_nothing_is_acknowledged_without_room_for_its_copy(store, monkeypatch):
     monkeypatch.setattr(recent_module, "reserve_bytes", lambda total: total)
-    with pytest.raises(UnavailableError):
+    with pytest.raises(DiskFullError):
         await store.put("raw", [b"any"])
-    assert "the disk is full" in store.health().failure
+    assert store.health().full and not store.health().failure
 
 
 def test_only_amazon_s_word_is_taken():

@@ -212,38 +212,16 @@ class Launcher:
         folder, command = self._data / "server", processes.server_command(self._bundle)
         while True:
             self._check_data()
-            if self._has_expired():
-                log.error("the certificate has expired, so the server waits until it is renewed")
-                await self._renewed()
             began_s = time.monotonic()
             async with child(command, grace_s=5.0, stdin=asyncio.subprocess.PIPE) as process:
                 code = await first(
-                    process.wait(),
-                    displaced(folder),
-                    self._renewed(),
-                    self._expired(),
-                    self._let_serve(process, admin),
+                    process.wait(), displaced(folder), self._renewed(), self._let_serve(process, admin)
                 )
             failed = code is not None and code > 0 and time.monotonic() < began_s + SETTLED_S
             self._server_failures = self._server_failures + 1 if failed else 0
             log.warning("the server ended with status %s", code)
             await asyncio.to_thread(processes.kill_workers, self._bundle)
             await asyncio.sleep(RESTART_PAUSE_S * min(max(1, self._server_failures - 1), 10))
-
-    def _has_expired(self) -> bool:
-        if not self._bundle.own_files[0].is_symlink():
-            return False
-        from cryptography import x509  # slow to import
-
-        certificate = x509.load_pem_x509_certificate(self._own_identity[0])
-        return certificate.not_valid_after_utc.timestamp() < time.time()
-
-    async def _expired(self) -> None:
-        """No node could then call, and blocks would seal without them. Nor could anybody halt."""
-        while True:
-            await asyncio.sleep(RENEWAL_POLL_S)
-            if self._has_expired():
-                return
 
     async def _renewed(self) -> None:
         """Return once the operator's certificate has been replaced by a good one."""

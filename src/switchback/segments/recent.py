@@ -7,7 +7,6 @@ Any process adds copies, and the server's own settles them. A file's name has it
 never replaces an object. All of it blocks.
 """
 
-import errno
 import os
 import shutil
 from pathlib import Path
@@ -16,7 +15,8 @@ from blake3 import blake3
 
 from switchback.durable import make_folder, sync
 from switchback.segments import pack as packs
-from switchback.segments.replicated.local import reserve_bytes
+from switchback.segments.replicated.local import METADATA_SHARE, reserve_bytes
+from switchback.segments.store import SegmentKind
 
 WRITTEN_OUT_S = 120.0
 """By default, Linux takes up to 35 s."""
@@ -26,15 +26,13 @@ class RecentObjects:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
 
-    def check_room(self) -> None:
-        """The metadata is on the same disk."""
+    def has_room(self, kind: SegmentKind) -> bool:
+        """By the rule for packs, since the metadata is on the same disk."""
         make_folder(self._folder)
         space = shutil.disk_usage(self._folder)
-        if space.free < reserve_bytes(space.total):
-            raise OSError(errno.ENOSPC, "the disk is full", str(self._folder))
+        return space.free >= reserve_bytes(space.total) // (METADATA_SHARE if kind == "kept" else 1)
 
     def add(self, pack: str, data: bytes) -> None:
-        self.check_room()
         with (self._folder / _name_of(pack, data)).open("wb") as file:
             file.write(data)
             file.flush()

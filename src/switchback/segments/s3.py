@@ -22,7 +22,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequen
 from datetime import timedelta
 from typing import TypeVar
 
-from switchback.errors import InputError, UnavailableError
+from switchback.errors import DiskFullError, InputError, UnavailableError
 from switchback.hedge import first_answer
 from switchback.segments import pack as packs
 from switchback.segments.bucket import Bucket
@@ -100,6 +100,7 @@ class S3Segments:
         """The store has failed, or this server has started, since every copy was last compared."""
         self._open_at(install)
         self._failure = ""
+        self._full = False
         self._written_s = -math.inf
         self._swept = self._expiry = Expiry()
         self._timeout = Timeout()
@@ -118,6 +119,8 @@ class S3Segments:
         self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
     ) -> list[Ref]:
         packs.check_sizes(segments)
+        if await self._lacks_room(kind):
+            raise DiskFullError("this server's disk has no room for copies of recent objects")
         pack = packs.new_name(kind, random.SystemRandom(), group)
         data, refs = packs.encode(pack, 0, segments)
         if refs:
@@ -235,10 +238,15 @@ class S3Segments:
         log.warning("%s did not serve %s, so it was put there again", self._url, key_of(pack))
         return True
 
-    async def _on_disk(self, work: Callable[[RecentObjects], None]) -> None:
+    async def _lacks_room(self, kind: SegmentKind) -> bool:
+        lacks_room = bool(await self._on_disk(lambda recent: not recent.has_room(kind)))
+        if kind == "raw":
+            self._full = lacks_room
+        return lacks_room
+
+    async def _on_disk(self, work: Callable[[RecentObjects], T]) -> T | None:
         try:
-            if self._recent:
-                await asyncio.to_thread(work, self._recent)
+            return await asyncio.to_thread(work, self._recent) if self._recent else None
         except OSError as error:
             self._failure = f"cannot keep copies of recent objects: {error}"
             raise UnavailableError(self._failure) from error
@@ -260,7 +268,7 @@ class S3Segments:
             packs=0,
             short_packs=0,
             lost_bytes=0,
-            full=False,
+            full=self._full,
             failure=self._failure,
             bucket=self._url,
         )
@@ -311,7 +319,7 @@ class S3Segments:
             with _unavailable():
                 await store.get_range_async(key, start=0, length=len(_PROBE_BYTES))
 
-        await self._on_disk(RecentObjects.check_room)
+        await self._lacks_room("raw")
         store, singly = self._store, self._singly  # It may enter its folder meanwhile.
         await self._put_object(key, _PROBE_BYTES)
         try:

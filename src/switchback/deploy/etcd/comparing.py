@@ -33,9 +33,13 @@ class Contents(NamedTuple):
 async def differs(admin: EtcdAdmin, me: Server, others: Sequence[Server]) -> bool:
     """Whether another member has sounder keys at one revision, or two that are as sound agree on others."""
     mine = await contents(admin, me, revision := await admin.barrier(me))
-    if mine.unsound and (sounder := await _sounder(admin, mine, others, revision)):
-        await _make_leader(admin, sounder, [me, *others])
-        return True
+    theirs = await _unsound_keys(admin, others, revision) if mine.unsound else {}
+    sounder = [member for member, unsound in theirs.items() if unsound < mine.unsound]
+    if sounder and len(theirs) > (1 + len(others)) // 2:  # Only a quorum of others could replace it.
+        best = min(sounder, key=lambda member: (len(theirs[member]), member.name))
+        await _make_leader(admin, best, [me, *others])
+        # Two that left together could end the quorum, so they go in the order of their names.
+        return all(me.name < member.name for member, unsound in theirs.items() if theirs[best] < unsound)
     return await _is_outvoted(admin, mine, others, revision, EVERY_KEY)
 
 
@@ -67,18 +71,15 @@ async def contents(
     return Contents(hasher.digest(), frozenset(unsound.union(sums)))
 
 
-async def _sounder(
-    admin: EtcdAdmin, mine: Contents, others: Sequence[Server], revision: int
-) -> Server | None:
-    """None too if the others are too few for a quorum, since only that could replace a member."""
+async def _unsound_keys(
+    admin: EtcdAdmin, others: Sequence[Server], revision: int
+) -> dict[Server, frozenset[str]]:
     answers = {}
     for member in others:
         with suppress(UnavailableError):
             await admin.status(member)  # It gives up sooner on one that is silent.
             answers[member] = (await contents(admin, member, revision)).unsound
-    sounder = [member for member, unsound in answers.items() if unsound < mine.unsound]
-    has_quorum = len(answers) > (1 + len(others)) // 2
-    return min(sounder, key=lambda member: len(answers[member])) if sounder and has_quorum else None
+    return answers
 
 
 async def _make_leader(admin: EtcdAdmin, heir: Server, members: Sequence[Server]) -> None:

@@ -53,7 +53,7 @@ class DiskHealth(msgspec.Struct, frozen=True, kw_only=True):
     failure: str
     """Why the disk cannot be written, other than being full. Empty if it can."""
     bucket: str = ""
-    """The URL of the S3 store, if segments go there. Then only `failure` says anything."""
+    """The URL of the S3 store, if segments go there. Then only `full` and `failure` say anything."""
 
 
 class DiskSegments:
