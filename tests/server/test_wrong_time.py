@@ -174,3 +174,10 @@ def test_a_server_that_has_never_run_does_not_take_a_date_a_year_ahead():
     walls, start = Walls(NOW + 365 * DAY, clocks=3, spread_us=0, steady_us=60 * S), Start()
     chosen = [start.choose(NOW, walls, NOW + 3600 * S, at_s * S) for at_s in range(120)]
     assert chosen[-1] and all(each.low_us <= NOW + FURTHEST_US for each in chosen if each)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nodes alone do not outvote the servers.")
+@simulated
+async def test_nodes_are_not_set_back_by_a_lone_server_whose_wall_clock_stood_still_too():
+    world = await after_a_pause_of_all(1, 20, stops_wall=True)
+    assert await worst_node_error_us(world, 20) < 100_000

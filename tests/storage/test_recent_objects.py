@@ -83,3 +83,11 @@ async def test_nothing_is_acknowledged_without_room_for_its_copy(store, monkeypa
 def test_only_amazon_s_word_is_taken():
     assert parse_bucket("https://s3.eu-west-1.amazonaws.com/fares", KEYS).is_known_to_sync
     assert not parse_bucket("https://s3.example.net/fares", KEYS).is_known_to_sync
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the backup has another copy.")
+async def test_what_a_restore_has_just_put_is_put_back(mock, store):
+    await store.put_pack("kept-" + 32 * "0", b"any", ((0, 3),))
+    before, mock.objects = mock.objects, {}
+    await store.settle(0)
+    assert mock.objects == before
