@@ -33,3 +33,12 @@ A later comparison, by the same method on a busier machine, includes format 6 an
 | With more fixes (61a0b785) | 0.386 | 0.359 | 0.297 |
 
 The fixes cost more in every pair, by 4% to 19%. Their first run was the shortest of CPU, and shed 20,569 measurements. No other run shed any.
+
+A third was on a quiet machine, and no run shed anything.
+
+| Commit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 0.6.0 (4a91c99c) | 0.194 | 0.195 | 0.214 |
+| With more fixes still (e311ba08) | 0.223 | 0.223 | 0.225 |
+
+The fixes again cost more in every pair, by 5% to 15%, and the median is 14% higher. We have not found out which of them costs it.
