@@ -96,6 +96,17 @@ async def test_one_retry_to_another_agent_is_no_death():
     assert other.clients.longest_lag_us(other.clock.monotonic_us()) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stamp does not say who watches it")
+@simulated
+async def test_a_retry_is_no_death_though_the_client_did_not_name_itself_as_it_asked():
+    own, other = await two_agents()
+    await own.record(await own.evaluate(client=None))
+    stamp = await own.evaluate(client=None)
+    for agent in own, other:
+        await agent.record(stamp)
+    assert other.dead() == []
+
+
 @pytest.mark.parametrize("how", ["never records at the first", "uses another's stamp", "moves", "crosses"])
 @simulated
 async def test_the_second_agent_tells_of_a_death_that_the_first_may_not(how):

@@ -166,6 +166,11 @@ def test_harm_in_the_first_block_is_suspended_though_the_only_minute_before_has_
     assert suspension(Metric("lower"), level(20, 1000), before=before)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the watch waits for control's own block")
+def test_harm_in_a_first_block_of_two_minutes_is_suspended_though_nothing_usual_is_known():
+    assert suspension(Metric("lower"), level(20, 1000), before=[])
+
+
 def absent(control, treatment):
     return lambda random, treated: np.where(share(control, treatment)(random, treated), math.nan, 10.5)
 

@@ -66,12 +66,17 @@ async def test_of_two_experiments_that_begin_together_only_the_harmful_one_halts
     assert not rig.catalog.history("harmless").suspended(rig.world.now_us)
 
 
+def is_only_learning(suspension):
+    return (suspension.trip.lacks, suspension.until_us) == ("usual", suspension.from_us + 120 * S)
+
+
 @pytest.mark.parametrize("listed", [{}, {"ms": PLAIN}])
 async def test_a_treatment_that_cuts_misses_loses_no_traffic(listed):
     rig = Rig(lambda at, _, treated: {"ms": (100, 5.5), "miss_ms": (5 if treated and at > 600 else 40, 99.5)})
     await rig.catalog.create(plan("x", 0, {"miss_ms": PLAIN} | listed))
     await rig.run_until(1200)
-    assert [one.trip.lacks for one in rig.catalog.history("x").suspensions] == ["usual"]
+    (learning,) = rig.catalog.history("x").suspensions
+    assert is_only_learning(learning)
 
 
 @pytest.mark.parametrize("listed", [{}, {"other_ms": PLAIN}])
@@ -121,7 +126,7 @@ async def test_an_outage_keeps_two_experiments_off_treatment_only_for_minutes(ou
     await rig.run_until(7200 + outage_s + 400)
     for name in "first", "second":
         learning, one = rig.catalog.history(name).suspensions
-        assert learning.trip.lacks == "usual" and one.until_us and not rig.trips
+        assert is_only_learning(learning) and one.until_us and not rig.trips
 
 
 @pytest.mark.parametrize("first", ["TC", "CT"])
