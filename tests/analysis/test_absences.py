@@ -117,6 +117,15 @@ def test_a_cluster_that_is_off_for_good_is_lost_and_the_verdict_comes():
     )
 
 
+def test_the_block_in_which_a_stopped_cluster_s_nodes_leave_the_roster_is_lost_too():
+    def leaving(seal):
+        start_us, left_us = seal.plan.start_us, seal.plan.end_us - 10**8
+        spans = tuple(Missing(m.stream, m.node, start_us, left_us, "silent") for m in seal.roster)
+        return replace(scaled(seal, 0), missing=spans)
+
+    assert lost_shares([leaving(s) if s.plan.block >= 30 else s for s in SEALS])[:, 30:].min() == 1
+
+
 def test_a_cluster_that_scaled_to_nothing_in_order_has_lost_nothing():
     sealed = [replace(scaled(s, 0), roster=()) if s.plan.block >= 30 else s for s in SEALS]
     assert not lost_shares(sealed).any()

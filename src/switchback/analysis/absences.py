@@ -112,6 +112,8 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
     to_the_end = {span.stream: span.from_us for span in silences if span.to_us >= plan.end_us}
     if serving and not seal.unlisted_serving and serving <= to_the_end.keys():
         certain = max(certain, kept(max(to_the_end[stream] for stream in serving), plan.end_us))
+    elif serving and not (reporting or seal.unlisted_serving or reported):
+        certain = 1.0  # A silence is named only until its stream leaves the roster.
     elif seal.gone and not (seal.roster or seal.unlisted or reported):
         certain = 1.0
     return (
