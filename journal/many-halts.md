@@ -31,5 +31,8 @@ All ran on 32 shared cores, at loads of 20 to 235.
 | 4a91c99c, by the test in CI | 6 | 1: an idle child | 1: a primary that was cut off | 0 |
 | ad6faf03, by the first form | 200 | 0, but for the two exiting processes | 1: 26 rows in the 0.7 s after an address moved | 0 |
 | a10ce000, seed 2 | 200 | 0 | 0, in 257,573 rows | 2: a restart that was taken for a moved address, and [a replaced agent](bugs/replaced-agent-outlasts-its-lease.md) |
+| e311ba08, seed 3 | 195 | 0 | 0, in 331,966 rows | 0 |
+
+In that last run, five trials could not create their experiment at a load of over 200. One healthy halt also exited with 1 at its first try, after 21 s, which was not traced.
 
 The three faults that it found after 0.6.0 have since been fixed. 200 halts took 13 to 20 minutes. The six in CI take one minute, and passed 20 runs in a row.

@@ -116,7 +116,7 @@ A model that wrote none of them read the changes up to 61a0b785, and ran nothing
 | The promise check's `secrecy`, after a restore | It took a lost block's row in its own export for a leak. | It demands that row there, and still nowhere else. |
 
 The example's test can still fail by chance, perhaps once in 50 runs on a busy machine. Its truth has an error of its own, and the worst of the 20 runs used 90% of the limit.
-At a load of about 200 on 32 cores, the chart's test failed with servers that could not reach etcd in time, and its 20 runs were given up.
+At a load of about 200 on 32 cores, the chart's test failed with servers that could not reach etcd in time, and its 20 runs were given up. It then passed three, at a load of about 110.
 
 These tests changed with the fixes from ad6faf03 to e311ba08. A model that wrote none of them read the changes, and accepted all but the last two.
 

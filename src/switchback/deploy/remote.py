@@ -10,7 +10,6 @@ from functools import partial
 import msgspec
 
 from switchback.deploy.bundle import Server
-from switchback.deploy.etcd.start_order import Report
 from switchback.deploy.state import State
 from switchback.errors import UnavailableError
 from switchback.http_client.blocking import request
@@ -114,5 +113,5 @@ def not_whole(tls: ssl.SSLContext, server: Server) -> str | None:
         answer = fetch(tls, f"{server.launcher_url}/member", timeout_s=MEMBER_TIMEOUT_S)
     except UnavailableError as error:
         return str(error)
-    led = msgspec.json.decode(answer, type=Report).led
+    led = msgspec.json.decode(answer)["led"]  # Its type, `Report`, is slow to import.
     return None if led else "its etcd member does not answer, or has no leader"
