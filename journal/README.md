@@ -73,6 +73,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Fleet time has a keeper](fleet-time.md)
 - [Checking a node's clock after the fact](node-clock.md)
 - [In doubt, stay on control](stay-on-control.md)
+- [What the watch does where it cannot judge](watch-cannot-judge.md)
 - [Fleet time never goes back](time-never-goes-back.md)
 
 ### The SDK
@@ -183,6 +184,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [The seeded simulation, and what it found](simulation.md)
 - [Two hundred halts, seen from outside](many-halts.md)
 - [Making the suite steady](steady-tests.md)
+- [The tests that had been eased](eased-tests.md)
 - [Fixes first, and the features that wait](features-that-wait.md)
 - [Checks that had been loosened, and what they hid](restored-checks.md)
 - [Fault scenarios on real processes](scenarios.md)

@@ -131,8 +131,19 @@ These tests changed with the fixes from ad6faf03 to e311ba08. A model that wrote
 | A large loss under contamination | It must halt and be `withheld`, as the manual says, and not `worse`. |
 | deploy/test_lost_objects; backup/test_s3; server/test_large_inputs | They allow for the copies of recent objects, and for spare shards. |
 | node/test_unvouched_caches; the simulation's check of unconfirmed spans | Stricter |
-| `test_no_block_runs_twice_though_the_servers_wall_clocks_stood_still_too` | **Weaker** than the expected failure that it replaces, since nodes' time is still set back. That is now [a stated limit](no-clock-on-its-own-word.md). |
+| `test_no_block_runs_twice_though_the_servers_wall_clocks_stood_still_too` | **Weaker** than the expected failure that it replaces, since nodes' time is still set back. The expected failure has been put back beside it. |
 | `test_a_hang_in_a_hold_does_not_ship_though_control_has_lulls_as_long` | **Weaker:** it has eight hung requests, or a death. A silence with neither still ships, as the manual says. Its seals are those of a test that must ship. |
+
+A second model read 51 changed tests, up to ed0d584b. It accepted the one for lulls, whose old form was wrong, and found these weaker too. It did not read their repairs.
+
+| Test | What was lost | Now |
+|---|---|---|
+| A first block's harm | Its block of two minutes became a day. | That case is an expected failure again. |
+| Two in halting/test_proof | They allowed a suspension of any length. | It must last two minutes. |
+| Namesakes | They covered only a direct connection. | The case behind a Collector is an expected failure. |
+| A retry elsewhere | It covered only a client that names itself as it asks. | The other case is an expected failure. |
+
+`test_each_mishap_gets_its_own_verdict` failed once, through [a bug](bugs/stopped-cluster-went-unnamed.md) that depended on when a silent node left the roster.
 
 [The tests that had been eased](eased-tests.md) have their own page.
 

@@ -201,6 +201,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After a restore that lacked a pack, `wait` called the install whole](lossy-restore-called-whole.md)
 - [A backup lacked the readable steps after a lost chapter](lost-chapter-cuts-off-later-steps.md)
 - [An observed counter's past was included if its first export was lost](lost-first-export-counts-a-past.md)
+- [One lost seal makes every later experiment of its cluster unreadable (open)](lost-seal-ends-its-cluster-s-results.md)
 - [A lost segment stops its shard (open)](lost-segment-stops-its-shard.md)
 - [Reads failed until a restore if every copy of a summary was lost](lost-summaries.md)
 - [A lost cache excludes its cluster, though its forks sent tokens](lost-token-cache-excludes.md)
@@ -217,6 +218,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`up --s3` stalls if the old keys were withdrawn seconds before (open)](new-keys-just-after-withdrawal.md)
 - [New S3 keys never reached servers whose old ones were withdrawn](new-keys-never-reach-servers.md)
 - [One large response on a new route cost a healthy service a whole interval](new-route-loses-an-interval.md)
+- [The watch's rules for missing values and new nodes misjudged four kinds of run](new-watch-rules-misjudged.md)
 - [The Node.js example gave up its closing call](node-example-gave-up-its-closing-call.md)
 - [The Node.js example served nothing while its agent hung](node-example-hangs-with-its-agent.md)
 - [Running nodes ignored every grant after a restore was given up](nodes-ignore-grants-after-a-restore-is-given-up.md)
@@ -226,6 +228,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An agent's old folder undid a value that had been shipped](old-folder-beat-the-ledger.md)
 - [Open: an old folder outranks a successor that followed within a second](old-folder-outranks-a-word-within-a-second.md)
 - [An old `--read` value was taken for a finished change](old-reading-taken-for-a-finished-change.md)
+- [An old server's write drops a halt's verdict (open)](old-server-drops-a-halt-s-verdict.md)
 - [An older copy of the metadata was served as current](older-metadata-served.md)
 - [Older seals drowned requests that hung until a flip](older-seals-drowned-hung-requests.md)
 - [A callback that needed one of the loop's tasks left treatment on at exit](on-flip-needs-a-cancelled-task.md)
@@ -365,6 +368,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A standby exporter never took over from a dead one](standby-exporter-never-takes-over.md)
 - [A start deleted an operator's `etcd-backup` folder](start-deletes-etcd-folders.md)
 - [Fleet time was steered while blocks waited, and part of a late backlog was excluded](steering-excludes-a-backlog.md)
+- [A cluster that had stopped could go unnamed](stopped-cluster-went-unnamed.md)
 - [SeaweedFS acknowledged objects that it had not synced](store-acknowledges-without-a-sync.md)
 - [Thirteen times the failures shipped as a success rate](success-rate-hid-failures.md)
 - [A summed gauge skipped the time in which it had no series](summed-gauge-skips-its-time-at-zero.md)
@@ -386,6 +390,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Two caches' drivers with no names counted as one](unnamed-drivers-count-as-one.md)
 - [An unreadable experiment's rows were acknowledged and discarded](unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](upgrade-changes-plans.md)
+- [Open: an upgrade from 0.5.0 gives OTLP sources other names](upgrade-from-0-5-renames-sources.md)
 - [The upgrade from 0.3.0 locked stored experiments for good](upgrade-locks-stored-experiments.md)
 - [An upgraded agent counted a local target twice, and named it missing](upgraded-agent-counts-twice.md)
 - [An upgraded member shut out an old leader that had been out of reach](upgraded-member-shuts-out-the-old-leader.md)
