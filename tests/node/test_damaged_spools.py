@@ -44,17 +44,26 @@ async def test_a_live_node_declares_the_rows_of_a_damaged_page_and_goes_on(damag
 @pytest.mark.parametrize("damage", [None, "the log's end", "a slot", "every slot"])
 def test_an_adopter_says_so_if_damage_took_a_child_s_row(platform, damage):
     program = """
-import msgspec
+import msgspec, time
+from pathlib import Path
 from switchback.config import load_config
+from switchback.node.spool.slots import SLOTS_NAME
 config = msgspec.structs.replace(load_config(None), ingest=("127.0.0.1:0",))
 node = switchback.connect("cache-01", config=config)
-for number in range(2):
-    node.flush(0)
-    if not os.fork():
-        os._exit(node.begin().record(n=number) or 0)
-    os.wait()
-print(node._running.stream.spool.folder.path, flush=True)
-signal.raise_signal(signal.SIGKILL)
+node.flush(0)
+print(folder := node._running.stream.spool.folder.path, flush=True)
+if not os.fork():
+    os._exit(node.begin().record(n=0) or 0)
+os.wait()
+node.flush(0)
+while any(Path(folder, SLOTS_NAME).read_bytes()[:8]):  # Until a cut has freed the first slot.
+    time.sleep(0.01)
+if not os.fork():
+    os.kill(parent := os.getppid(), signal.SIGSTOP)  # So that no cut takes this row.
+    node.begin().record(n=1)
+    os.kill(parent, signal.SIGKILL)
+    signal.raise_signal(signal.SIGKILL)
+os.wait()
 """
     spool = Path(run(program, -signal.SIGKILL).stdout.strip())
     if damage == "the log's end":
