@@ -145,6 +145,8 @@ A second model read 51 changed tests, up to ed0d584b. It accepted the one for lu
 
 `test_each_mishap_gets_its_own_verdict` failed once, through [a bug](bugs/stopped-cluster-went-unnamed.md) that depended on when a silent node left the roster.
 
+`test_an_adopter_says_so_if_damage_took_a_child_s_row` failed when a late cut had saved the row that it meant to wipe. The child now stops its parent first. No check changed, and it passed 90 runs of 90.
+
 [The tests that had been eased](eased-tests.md) have their own page.
 
 ## Not taken

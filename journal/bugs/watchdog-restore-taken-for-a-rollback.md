@@ -14,6 +14,7 @@ An agent of 0.6.0 reports nothing, so its leaving stands for that word, for the 
 
 **What that first missed,** as a model tester of the fix showed. A word that came late excused a later rollback by hand, so one from before treatment was last applied is now ignored.
 A survivor raced its killed twin's watchdog, so it now holds control whenever it finds itself alone. And a watchdog whose folder a new agent took left without a word.
+That is still open. Having it speak was undone: `halt` then lacked the new agent's own state in 7 of 10 runs, and in none of 20 without that word.
 
 To leave the target to the agent that stays was rejected: two that stop together would each leave it to the other, on treatment.
 

@@ -181,6 +181,7 @@ async def test_an_agent_that_finds_itself_alone_lets_the_other_s_watchdog_finish
     assert treatment_us - control_us > 15 * S
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its word would replace the new agent's.")
 def test_a_watchdog_that_has_set_control_says_so_though_a_new_agent_has_its_folder(tmp_path):
     spec = Mock(open=lambda: Pool(TREATMENT, takes_s=0), converges_us=0, timeout_s=3)
     restorer = _Restorer(Orders(0, str(tmp_path), spec, 1), Duty(ON_TREATMENT))

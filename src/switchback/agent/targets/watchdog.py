@@ -226,8 +226,6 @@ class _Restorer:
         while self._state.pending:
             with self._turn() as ours:
                 if not ours:
-                    if self._undone_us and not told:  # A third may have seen its control.
-                        self._tell(done=True)
                     return False
                 watched = time.monotonic() > watch_until_s
                 done = self.step(keep_pending=not watched)
