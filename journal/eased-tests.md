@@ -37,7 +37,8 @@ This is the present state of each. Paths are under tests/, or else under verific
 | server/test_unknown_nodes | Seals name no newborn or clone. | `test_seals_name_a_node_that_is_cut_off_before_a_server_knows_of_it`, for a newborn. It passes for a clone. |
 | halting/test_rules | 16 blocks, for 4 or 8 | `test_plain_harm_in_seals_halts_within_eight_blocks` |
 | analysis/test_bound | A hidden leak ships, with a caveat. | `test_a_leak_does_not_ship_when_rosters_show_that_a_restart_split_the_longest_hold` |
-| analysis/test_silences | Hangs ship if nobody counts requests. | `test_a_few_hangs_that_nobody_counts_do_not_ship`, with fewer hangs than the old test's tenth |
+| analysis/test_silences | Hangs ship if nobody counts requests. | `test_an_uncounted_tenth_that_goes_unrecorded_in_the_hold_that_ends_the_run_does_not_ship` is the old test. `test_a_few_hangs_that_nobody_counts_do_not_ship` has fewer hangs. |
+| halting/test_suspending, test_quiet_harm | Treatment resumes after hours, and not within 1,000 or 1,200 s. | `test_a_lasting_change_is_suspended_for_under_a_thousand_seconds`, `test_traffic_that_halves_for_good_is_suspended_for_under_twenty_minutes`. [Harm that heals in 20 minutes gives the same numbers.](bugs/six-hours-gave-harm-its-treatment-back.md) |
 
 ## The old test was wrong
 
@@ -60,4 +61,27 @@ The models that fixed these areas give the reasons below. Nobody else has checke
 | The same, in random blocks | The first uncounted increase is named from second 4, and not 0. | Its series begins then. |
 | agent/series/test_copies, test_forks, test_split_exports | Copies and writers that share an id are named, and not counted exactly. | Exact counts needed the guesses that f6413045 deleted. |
 | agent/series/test_contract | Wrong answers for a swap that is a little ahead, a small past and a dropped delta | A healthy source sends the same bytes. |
-| halting/test_suspending, test_quiet_harm | Treatment resumes after hours, and not within 1,000 or 1,200 s. | [Harm that heals in 20 minutes gives the same numbers.](bugs/six-hours-gave-harm-its-treatment-back.md) |
+
+## A later reading
+
+A model that had written none of these tests compared the rows above with the tests, but for those under agent/series. Two rows had no test with the old check:
+the unrecorded tenth, and the suspensions' lengths. Both are expected failures now. Every expected failure that pytest collects is strict and has `raises`.
+
+It also read the changes to existing tests from 61a0b785 to ad6faf03, and from ed0d584b to 2d6ae46e, and those to six files that no page had named.
+Files that only gained tests are left out.
+
+| Test | Change | Finding |
+|---|---|---|
+| agent/test_vouching, a rollback by hand | It came 9 s after each piece of news, and not 3 s. | **Eased.** Two of its three cases have 3 s again. In the third, the agent holds control for 5 s, when a rollback changes nothing that could be read. It now comes in treatment's first second after that, and the test asserts that treatment is on. |
+| analysis/test_unwatched | A gain that uncounted hangs could explain was withheld. It ships, and says so. | Its runs are sound, and [the rule was taken back](blind-spots.md). Runs with hangs are expected failures. |
+| deploy/test_trust, an expired certificate; node/test_on_flip_endings, a parent's loop | They became expected failures. | Their fixes were undone. Each still demands the same outcome. |
+| deploy/test_comparing | Two damaged members were replaced at once. | Stricter: one at a time, and both in the end |
+| storage/test_recent_objects | A full disk was a failure with a certain text. | As strict: it demands that error's own class, and `full` alone in the health. |
+| agent/test_lost_track; deploy/test_new_keys; halting/test_proof; analysis/test_unseen_harm | The repairs that [earlier readings](steady-tests.md) asked for | Each check is back. |
+| web/test_other_clusters | Its fake lists shards. | The same assert |
+| storage/test_await_copies (f57cb288) | `test_wait_does_not_count_on_a_full_disk` was deleted. It let `wait` succeed with a lower tolerance. | Stricter: `test_wait_and_the_hook_wait_for_the_same_faults` demands that `wait` fails, and names the disk. |
+| ledger/test_calls (1abde1e5) | Other measurements under a used id were a repeat, dropped and named. | It asserted [a loss](bugs/accepted-call-is-lost.md). They must now be kept, and agent/test_retries counts them exactly. |
+| analysis/test_counts (3b78342b) | The test that unwatched deaths ship with a remark was deleted. | It asserted the fault. test_unwatched demands `withheld` for both of its unwatched cases. |
+| server/test_set_back (ad1c7084) | Every jump back had to be refused. | It asserted that a wrong date cannot be undone. A refusal is still demanded while an experiment or an older server runs, and what is over must stay so after either kind of jump. |
+| analysis/test_untreated (d345208d) | An expected failure, on seals that lacked only one field, became 13 mixes of old and new seals. | Stricter: old seals lack every later field, as real ones do, and each mix must be `withheld`. |
+| node/test_damaged_spools (a346a4c0) | The child stops its parent before it records. | The same assert. A cut could save the row that the test meant to wipe. |

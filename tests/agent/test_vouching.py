@@ -114,8 +114,9 @@ async def test_a_rollback_by_hand_stands_though_another_agent_starts_or_stops_ab
     assert await agent.run(5)
     for turn, is_shared in enumerate([False, True, False]):
         hear(agent, S, is_shared)
-        await agent.run(9)  # One that finds itself alone first holds control.
+        await agent.run(6 if turn == 2 else 3)  # One that finds itself alone first holds control for 5 s.
         if turn == rolled_back_in:
+            assert pool.changes[-1][1] == TREATMENT
             pool.set(CONTROL)
             changes = list(pool.changes)
         await agent.run(1)

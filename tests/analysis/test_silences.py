@@ -201,6 +201,11 @@ def test_requests_that_go_unrecorded_late_in_a_hold_are_missed(seed, left, ends_
     assert (found.verdict, doubts(found)) == ("withheld", {"silent_holds"})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like the traffic's own swing.")
+def test_an_uncounted_tenth_that_goes_unrecorded_in_the_hold_that_ends_the_run_does_not_ship():
+    assert analyze(with_daily_load(0, 0.9)).verdict != "better"
+
+
 @pytest.mark.parametrize("usual", [0, 0.05])
 def test_nodes_that_keep_dying_late_in_a_hold_withhold_the_verdict(usual):
     deaths = np.random.default_rng(0).poisson(usual, HELD.schedule.arms.shape) * 1.0

@@ -48,6 +48,13 @@ def test_traffic_that_halves_for_good_is_suspended_only_once(every_s):
     assert ended_s - began_s == 3600 and run.history.suspicion() is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Hangs that heal slowly look the same.")
+@pytest.mark.parametrize("every_s", [10, 30])
+def test_traffic_that_halves_for_good_is_suspended_for_under_twenty_minutes(every_s):
+    run = live(PLAIN, steady, 6000, lambda second, *_: 55 if second >= 600 else 100, every_s=every_s)
+    assert run.spans_s[0][1] < 1800
+
+
 def test_the_time_of_a_shard_that_is_behind_counts_less():
     differences = Differences()
     differences.take([ShardTotals("a", 1, 0, {})])

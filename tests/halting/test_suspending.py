@@ -116,6 +116,12 @@ def test_a_lasting_change_becomes_usual_and_hides_no_later_harm():
     assert ended_s - began_s == 6 * 3600 and 24_000 < again_s < 24_050 and run.trip
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Harm that heals slowly looks the same.")
+def test_a_lasting_change_is_suspended_for_under_a_thousand_seconds():
+    run = live(PLAIN, lambda second, *_: 10 if second < 600 else 30, 3000)
+    assert (run.spans_s[0][1] or math.inf) < 1600
+
+
 def test_treatment_does_not_resume_into_harm_that_came_back_without_it():
     run = live(PLAIN, lambda second, *_: 30 if 600 <= second < 700 or 740 <= second < 2000 else 10, 3000)
     ((_, ended_s),) = run.spans_s
