@@ -15,12 +15,13 @@ ERRORS = Metric("lower", series="errors", per="asked", counter="added", margin=0
 MEMORY = Metric("lower", series="memory", gauge="mean", margin=50)
 
 
-def answer(guardrail, counts_of):
+def answer(guardrail, counts_of, is_marked=lambda seal: False):
     """Treatment is a tenth faster. `counts_of` takes whether it is the first cluster, and the arm."""
     metrics = {"ms": Metric("lower", series="took"), "guard": guardrail}
     plan, random, found = experiment(2, 30, primary="ms", metrics=metrics), np.random.default_rng(1), []
     for seal in seals(plan, requests=1):
         counts = counts_of(seal.cluster == min(plan.weights), seal.plan.arm)
+        counts |= {"guard.unmatched": counts["guard"]} if is_marked(seal) else {}
         levels = {"ms": (10 - seal.plan.arm) * random.normal(1, 0.01), "guard": 0.0, "guard.unmatched": 1.0}
         made = {name: summary(np.full((SLICES, count), levels[name])) for name, count in counts.items()}
         rows = (sum if guardrail.gauge else max)(counts.values())
@@ -35,6 +36,30 @@ def test_a_cluster_that_never_matched_a_ratio_s_selector_clears_no_guardrail(lac
         ERRORS, lambda is_first, _: {"ms": 100, "guard": 100} | (marked if is_first else {})
     )
     assert (found.verdict, first in found.headline) == ("withheld" if lacks else "better", lacks)
+
+
+def marked_in(blocks):
+    return answer(ERRORS, lambda *_: {"ms": 100, "guard": 100}, lambda seal: seal.plan.block in blocks)[0]
+
+
+@pytest.mark.parametrize("block", [1, 12, 29])
+def test_a_numerator_that_is_renamed_in_mid_run_clears_no_guardrail(block):
+    found = marked_in(range(block, 60))
+    assert found.verdict == "withheld" and "guard" in found.headline
+
+
+def test_the_zeros_after_a_late_rename_are_invalid():
+    assert "Invalid values: 33% in treatment, 33% in control." in repr(marked_in(range(40, 60)).metrics)
+
+
+@pytest.mark.parametrize("blocks", [range(50), range(4, 50), range(58, 60)], ids=str)
+def test_a_counter_that_is_shown_only_once_it_has_counted_withholds_nothing(blocks):
+    assert marked_in(blocks).verdict == "better"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A counter that is late to count looks alike.")
+def test_a_numerator_that_is_renamed_and_then_renamed_back_is_no_zero_in_between():
+    assert marked_in(range(1, 59)).verdict != "better"
 
 
 @pytest.mark.parametrize("lacks", [False, True])

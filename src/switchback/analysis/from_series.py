@@ -1,7 +1,7 @@
 """What the rows of a metric mean, when an agent has made them from series.
 
-A gauge's rows are ticks, one from each source, and not requests. A ratio's zeros are no evidence in a
-cluster where one of its selectors never matched anything. And a quantile needs buckets.
+A gauge's rows are ticks, one from each source, and not requests. A selector that matches no name is a zero
+only if its cluster shows that name then or later. And a quantile needs buckets.
 """
 
 from dataclasses import replace
@@ -46,8 +46,7 @@ def as_made(
                 invalid = _invalid(made) + in_doubt[..., KEPT].sum(axis=2)
                 series[rule.metric] = replace(made, counts=made.counts + at_zero, invalid=invalid)
         elif rule.unmatched and counts.any():
-            has_matched = np.asarray((kept_counts(rule.unmatched) < counts).any(axis=1))
-            series[rule.metric] = _only_of(own, has_matched)
+            series[rule.metric] = _until_last_match(own, kept_counts(rule.unmatched) < counts)
         elif rule.edges:
             in_buckets = kept_counts(rule.edges[0]).sum(axis=0)
             since = int(np.argmax(in_buckets > 0)) if blocks else 0  # An edit may have added the quantiles.
@@ -56,10 +55,18 @@ def as_made(
     return series
 
 
-def _only_of(own: Series, clusters: Flags) -> Series:
-    if not clusters.any():
+def _until_last_match(own: Series, matched: Flags) -> Series:
+    """Later values are invalid, since a renamed counter looks like one that has yet to count.
+
+    A cluster in which those are most of the values does not have the metric at all.
+    """
+    kept = own.counts[..., KEPT].sum(axis=2)
+    stands = np.logical_or.accumulate(matched[:, ::-1], axis=1)[:, ::-1]
+    has_metric = (2 * (kept * stands).sum(axis=1) > kept.sum(axis=1))[:, None]
+    if not has_metric.any():
         return Series(own.counts * 0, own.sums * 0, own.metric)
-    return replace(own, counts=own.counts * clusters[:, None, None], sums=own.sums * clusters[:, None, None])
+    counts, sums = (each * (stands & has_metric)[..., None] for each in (own.counts, own.sums))
+    return replace(own, counts=counts, sums=sums, invalid=_invalid(own) + kept * (~stands & has_metric))
 
 
 def _ticks(experiment: Experiment, blocks: range) -> Floats:

@@ -7,7 +7,8 @@ from switchback.ledger.records import Join
 from switchback.schedule.selectors import matches, parse_selectors
 from switchback.server.results.sources import troubles_of
 from switchback.wire.series import SeriesRule
-from tests.agent.series.meters import ERROR, MS, Bench, counter, gauge, level, ratio
+from tests.agent.series.meters import ERROR, MS, Bench, T, counter, gauge, level, ratio, request
+from tests.agent.series.test_copies import ID, line, port  # noqa: F401
 from tests.ledger.test_ports import Driver, saying, uncertain_in
 from tests.ledger.test_ports import us as ledger_us
 
@@ -249,13 +250,52 @@ def test_an_attribute_that_a_deploy_under_one_id_has_renamed_is_no_zero():
     assert bench.settle().included("m") == (0, 0) and "has the label code" in bench.said("m")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Another request may have the old name.")
 def test_a_metric_that_a_deploy_under_one_id_has_renamed_is_no_zero():
     bench = Bench(ratio("m", "errors", "asked"))
     bench.export(counter("asked", (-900, 0, 5)), counter("errors", (-900, 0, 0)))
     for at_s in 10, 20:
         bench.export(counter("asked", (5, at_s, at_s)), counter("failures", (5, at_s, at_s)))
-    assert bench.settle().included("m.unmatched")[0] == bench.included("m")[0]
+    assert bench.settle().included("m.unmatched")[0] == bench.included("m")[0] == 20
+
+
+@pytest.mark.parametrize("started_s", [None, -50.5], ids=["no start time", "a lasting exporter"])
+def test_a_numerator_that_leaves_a_page_is_no_zero_until_it_returns(started_s):
+    bench = Bench(ratio("m", "errors", "asked"))
+    for at_s in range(400):
+        name = "failures" if 50 <= at_s < 250 else "errors"
+        bench.scrape(at_s, f"asked {at_s}\n{name} 0", started_s)
+    assert bench.included("m.unmatched", 1)[0] == bench.included("m", 1)[0] > 0
+    assert bench.included("m", 3) == (99, 0) and not bench.included("m.unmatched", 3)[0]
+
+
+@pytest.mark.parametrize("start_s", [-T, -900], ids=["no start time", "a lasting one"])
+def test_a_numerator_that_a_collector_stops_passing_on_is_no_zero(start_s):
+    bench = Bench(ratio("m", "errors", "asked"))
+    for at_s in range(5, 200, 10):
+        name = "errors" if at_s < 50 else "failures"
+        bench.export(counter("asked", (start_s, at_s, at_s)), counter(name, (start_s, at_s, 0)))
+    assert bench.settle().included("m.unmatched", 1)[0] == bench.included("m", 1)[0] == 90
+
+
+@pytest.mark.parametrize("name", ["errors", "failures"])
+def test_deltas_that_a_deploy_under_one_id_has_renamed_are_no_zero(port, line, name):  # noqa: F811
+    def sent(at_s, *names):
+        deltas = (counter(each, (at_s - 5, at_s, 1), delta=True) for each in ("asked", *names))
+        return at_s + 0.1, request(*deltas, **ID)
+
+    port([sent(5, "errors"), sent(10), sent(15), sent(23, name), sent(28)], ratio("m", "errors", "asked"))
+    states = [report.state for _, report in line.sent if report and report.state]
+    assert any(each.kind == "absent" for state in states for each in state.problems) == (name != "errors")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_restart_that_keeps_its_names_marks_nothing_though_its_exports_are_split(order):
+    bench = Bench(ratio("m", "errors", "asked"))
+    for at_s in range(5, 200, 10):
+        start_s = 0 if at_s < 50 else 50
+        for name, value in [("asked", at_s - start_s), ("errors", 0)][::order]:
+            bench.export(counter(name, (start_s, at_s, value)))
+    assert bench.settle().included("m", 1) == (90, 0) and not bench.stored["m.unmatched"]
 
 
 def test_a_sum_whose_terms_have_yet_to_take_their_labels_lacks_nothing():

@@ -69,6 +69,13 @@ class Matching:
         for term in known:
             self._possible.get(term, set()).discard(self._source)
 
+    def lapse(self, names: set[str]) -> None:
+        """The source has stopped showing these, so a ratio's zeros are in doubt until it does again."""
+        for term in self._evidence:
+            if term.rule.per and any(map(term.reads, names)):
+                self._evidence[term] = _Evidence(Grade.UNSEEN, f"No series is named {term.selector.name}")
+                self._possible.get(term, set()).discard(self._source)
+
     def see(self, page: Page, rules: Rules, whole: bool = True) -> None:
         by_name: dict[tuple[str, bool], list[tuple[Series, Point]]] = defaultdict(list)
         for are_gauges, points in (False, page.points), (True, page.levels):

@@ -30,6 +30,7 @@ from switchback.agent.series.rows import (
     to_rows,
 )
 from switchback.agent.series.rules import Rules
+from switchback.agent.series.shown import Shown
 from switchback.agent.series.spikes import Spikes
 from switchback.agent.series.stamps import Stamps
 from switchback.agent.series.writers import SEVERAL, Writers
@@ -79,7 +80,7 @@ class Meter:
         self.lacks: tuple[tuple[str, int], ...] = ()
         """Both as in `SourceState`."""
         self._levels, self._columns, self._matching = Levels(), Columns(), Matching(peers)
-        self._starts, self._namesakes = Starts(), Namesakes()
+        self._starts, self._namesakes, self.shown = Starts(), Namesakes(), Shown()
         self._namesake_doubts: list[Doubt] = []
         self._findings: dict[str, Finding] = {}
         self._matched: set[tuple[object, ...]] = set()
@@ -135,6 +136,7 @@ class Meter:
             self._levels.interrupt()
             self._unread = [*union(self._unread, [(read_us or reading.low_us, reading.high_us)])]
         self._levels.see(reading, rules, longest_us, self.increases.down)
+        self.shown.see(reading, longest_us)
         self._readings, page = self._readings + 1, reading.page
         self._first_read_us = self._first_read_us or reading.low_us
         if self._first_export_us is None and not reading.whole:
@@ -187,6 +189,9 @@ class Meter:
         read_us, settled = self.increases.read_us, Settled(0)
         settled.unread, self._unread, self._unsettled = self._unread, [], 0
         increases, doubts = self.increases.settle()
+        if lapsed := self.shown.settle():
+            self._matching.lapse(lapsed)
+            self._matched.clear()
         self.is_settled, self._findings = True, self._matching.findings()
         units, self.lacks = self._matching.units().items(), tuple(sorted(self._matching.lacks().items()))
         self.units = tuple(sorted((metric, unit[:MAX_LABEL_CHARACTERS]) for metric, unit in units))

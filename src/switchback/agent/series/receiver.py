@@ -340,6 +340,8 @@ class Receiver:
                 source.doubt((cadence.end_us + least_us, at_us + most_us), "", died=True)
             if export.end_us and (lost := cadence.take(export, line)):
                 source.doubt((lost[0] + least_us, lost[1] + most_us), LOST, died=broke_off)
+                if source.meter:
+                    source.meter.shown.note_gap(lost[1] + most_us)
         was_news, exporter.arrived_us = exporter.heard_us == exporter.arrived_us, self._clock.monotonic_us()
         exporter.heard_us = exporter.arrived_us if was_news else exporter.heard_us
 
