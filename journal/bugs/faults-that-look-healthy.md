@@ -6,7 +6,7 @@ The project's own manual, which admitted them. The spike is from the scripts of 
 
 ## How it showed
 
-Each is a test in `tests/agent/series/test_known_issues.py` that is expected to fail. Five are miscounted or unnamed in
+Five are miscounted or unnamed in
 silence. The spike is named `uncertain` and not counted, and the slowly replaced target is named `uncertain` and not dead.
 
 ## Cause
@@ -53,4 +53,5 @@ points.
 
 ## Test
 
-`tests/agent/series/test_known_issues.py`.
+`tests/agent/series/test_contract.py`. All but the spike are expected failures that demand the truth. The healthy history with the same bytes passes, there or in
+`test_first_values.py` and `test_increases.py`, so no rule can pass both.

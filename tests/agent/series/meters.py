@@ -109,6 +109,7 @@ class Bench:
         self.watermark_us, self._now_s, self._rules = 0, 0, its_rules
         self.values = defaultdict(lambda: defaultdict(list))
         """Of the confirmed rows, by metric and block."""
+        self.excluded = defaultdict(lambda: defaultdict(list))
         self.is_suspended = False
         self.ticks_s = defaultdict(list)
         self.reaches = []
@@ -162,6 +163,8 @@ class Bench:
                     assert stamp.arm == stamp.block % 2
                     self.values[metric][stamp.block] += values
                     self.ticks_s[metric] += [at_us / S - T for at_us in rows.times_us]
+                else:
+                    self.excluded[metric][stamp.block] += values
         self.reaches += (part.ticks for part in settled.parts if part.ticks)
         self.watermark_us = max(self.watermark_us, settled.watermark_us)
         self.unread += settled.unread

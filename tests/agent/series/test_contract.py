@@ -1,4 +1,7 @@
-"""What the agent does where a fault has the bytes of a healthy service, and what each remedy gains."""
+"""Faults that have the bytes of a healthy service. Each test demands the truth, or a named doubt.
+
+So each fault is an expected failure, beside its remedy. The healthy services with those bytes follow.
+"""
 
 import pytest
 
@@ -18,6 +21,7 @@ from tests.agent.series.meters import (
     level,
     request,
     rules,
+    same_bytes_as,
     us,
 )
 from tests.agent.series.test_increases import ONE, SEEN, SPLIT, page
@@ -33,58 +37,95 @@ def test_a_lone_spike_is_named_on_an_anonymous_page_and_counted_with_a_start_tim
     assert bench.named("one") == ([] if started_s else [(37, 46)])
 
 
-@pytest.mark.parametrize("tells", [False, True])
-def test_a_swap_to_a_process_that_is_a_little_ahead_is_traffic_unless_the_page_has_a_start_time(tells):
+@pytest.mark.parametrize("tells", [True, pytest.param(False, marks=same_bytes_as("a busy interval"))])
+def test_a_swap_to_a_process_that_is_a_little_ahead_is_no_traffic(tells):
+    """Each of the nine intervals has 200 requests."""
     bench = Bench(ONE)
     for at_s in range(0, 100, 10):
         started_s = (-70.5 if at_s > 40 else -50.5) if tells else None
         bench.scrape(at_s, page({"200": 20 * at_s + 300 * (at_s > 40)}), started_s)
-    assert bench.settle().stored["one"] == (1600 if tells else 2100)
-    assert bench.named("one") == [(40, 50)] * tells
+    assert bench.settle().stored["one"] == 1600 and bench.named("one") == [(40, 50)]
 
 
-@pytest.mark.parametrize(("rule", "counted"), [(ONE, 500), (SEEN, 0)], ids=["added", "observed"])
-def test_a_small_past_counts_only_if_its_counter_is_declared_added(rule, counted):
+@pytest.mark.parametrize(
+    "rule", [SEEN, pytest.param(ONE, marks=same_bytes_as("a job's total"))], ids=["observed", "added"]
+)
+def test_a_small_past_does_not_count(rule):
     bench = Bench(rule)
     for at_s in 20, 30, 40:
         bench.export(counter("asked_total", (10, at_s, 500)))
-    assert bench.settle().stored["one"] == counted and bool(bench.named("one")) != bool(counted)
+    assert bench.settle().stored["one"] == 0 and bench.named("one")
 
 
-def test_a_delta_that_a_collector_drops_is_idle_time_and_a_cumulative_point_is_made_up():
+@same_bytes_as("an interval with no errors")
+def test_a_delta_that_a_collector_drops_is_counted_or_named():
     sent = [
         [[asked(at_s, at_s + 5), *[asked(at_s, at_s + 5, "errors")] * (at_s != 5)]] for at_s in (0, 5, 10)
     ]
-    assert (bench := relayed(*sent)).included("split") == (21, 14) and not bench.named("split")
+    assert (bench := relayed(*sent)).included("split") == (21, 21) or bench.named("split")
+
+
+def test_a_cumulative_point_that_a_collector_drops_is_made_up():
     bench = Bench(SPLIT)
     for turn, at_s in enumerate((5, 10, 15), 1):
         bench.export(*(counter(name, (0, at_s, 7 * turn)) for name in ("asked", "errors")[: 1 + (turn != 2)]))
     assert bench.settle().included("error") == (21, 21)
 
 
-def test_a_crash_just_after_a_first_flush_is_a_shutdown_unless_the_process_stays_connected():
+@pytest.mark.parametrize("connected_us", [3 * S, pytest.param(None, marks=same_bytes_as("a shutdown"))])
+def test_a_crash_after_a_first_flush_is_named(connected_us):
     bench = Bench(ONE)
     for at_s in *range(10, 170, 10), 163:
         bench.export(counter("asked_total", (0, at_s, at_s)))
-    assert (bench.cadence.ending(), bench.cadence.ending(3 * S)) == ("complete", "uncertain")
+    assert bench.cadence.ending(connected_us) == "uncertain"
 
 
-@pytest.mark.parametrize("run_id", ["", "a" * 40])
-def test_a_bare_page_at_two_addresses_is_two_servers_unless_it_has_a_run_id(run_id):
+@pytest.mark.parametrize("run_id", ["a" * 40, pytest.param("", marks=same_bytes_as("a round robin"))])
+def test_a_page_at_two_addresses_is_one_server(run_id):
+    assert by_turns(run_id).of("b") == {"a"}
+
+
+def by_turns(run_id):
     twins = Twins()
     for port, name in enumerate("ab"):
         twins.add(name, [("127.0.0.1", port, "/metrics", "")])
     for at, name in enumerate("ab" * 8):
         text = page({"200": 5000 + 10 * at}) + f'\ncache_instance_info{{run_id="{run_id}"}} 1'
         twins.see(name, Reading(parse_exposition(text.encode(), rules(ONE)), at, at, (0, 0), True))
-    assert twins.of("b") == ({"a"} if run_id else set())
+    return twins
 
 
-@pytest.mark.parametrize(("replaced_s", "has_died"), [(59, True), (120, False)])
-def test_a_target_that_leaves_unanswered_has_died_only_if_it_is_replaced_in_a_minute(replaced_s, has_died):
+@pytest.mark.parametrize("replaced_s", [59, pytest.param(120, marks=same_bytes_as("scaling in and out"))])
+def test_a_target_that_crashes_and_is_replaced_has_died(replaced_s):
+    assert is_paired_after(replaced_s)
+
+
+def is_paired_after(time_s):
     turnover = Turnover()
     turnover.pair(us(0), [0], arrives=False)
-    assert bool(turnover.pair(us(replaced_s), [0], arrives=True)) == has_died
+    return bool(turnover.pair(us(time_s), [0], arrives=True))
+
+
+def test_a_busy_interval_is_counted():
+    bench = Bench(ONE)
+    for at_s in range(0, 100, 10):
+        bench.scrape(at_s, page({"200": 20 * at_s + 300 * (at_s > 40)}))
+    assert bench.settle().stored["one"] == 2100 and not bench.named("one")
+
+
+def test_an_interval_with_no_errors_is_not_named_behind_a_collector():
+    sent = [
+        [[asked(at_s, at_s + 5), *[asked(at_s, at_s + 5, "errors")] * (at_s != 5)]] for at_s in (0, 5, 10)
+    ]
+    assert (bench := relayed(*sent)).included("split") == (21, 14) and not bench.named("split")
+
+
+def test_two_servers_behind_a_round_robin_are_two():
+    assert not by_turns("").of("b")
+
+
+def test_scaling_in_and_later_out_is_no_death():
+    assert not is_paired_after(120)
 
 
 def test_check_warns_of_sources_that_do_not_identify_themselves():

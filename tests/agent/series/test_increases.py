@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from tests.agent.series.meters import ERROR, MS, Bench, S, T, counter, level, ratio, us
+from tests.agent.series.meters import ERROR, MS, Bench, S, T, counter, level, ratio, same_bytes_as, us
 
 ONE = ratio("one", "asked_total", "asked_total")
 SEEN = ratio("one", "asked_total", "asked_total", "observed")
@@ -29,7 +29,7 @@ def test_a_new_exporter_does_not_count_the_past_of_the_server_behind_it():
 
 
 @pytest.mark.parametrize("created", [None, {"500": -86_400}, {"500": -300}])
-@pytest.mark.parametrize(("declared", "started_s"), [("added", -900.5), ("observed", None)])
+@pytest.mark.parametrize(("declared", "started_s"), [("added", None), ("added", -900.5), ("observed", None)])
 def test_a_late_series_does_not_count_its_past(declared, started_s, created):
     bench = Bench(ratio("error", ERROR.series, ERROR.per, declared))
     bench.scrape(-10, page({"200": 0}), started_s)
@@ -58,12 +58,14 @@ def test_a_relabelled_target_does_not_bring_its_past_to_its_new_labels():
     assert bench.stored == {"shop": 7}
 
 
-def test_a_slight_doubt_does_not_cost_the_rest_of_its_interval():
-    bench = Bench(ERROR)
+@pytest.mark.parametrize(("declared", "head"), [("added", "asked_up 1"), ("observed", ""), ("added", "")])
+def test_a_slight_doubt_does_not_cost_the_rest_of_its_interval(declared, head):
+    bench = Bench(ratio("error", ERROR.series, ERROR.per, declared))
     for at_s in range(10, 100, 10):
         counts = {"200": 100 * at_s} | {str(300 + each): 1 for each in range(at_s // 10)}
-        bench.scrape(at_s, f"asked_up 1\n{page(counts)}")
-    assert bench.included("error") == (8000, 0) and bench.named("error")[-1][1] == 90
+        bench.scrape(at_s, f"{head}\n{page(counts)}")
+    count, named_until_s = (8000, 90) if head or declared == "observed" else (8008, 10)
+    assert bench.included("error") == (count, 0) and bench.named("error")[-1][1] == named_until_s
 
 
 @pytest.mark.parametrize("start_s", [-86_400, None])
@@ -159,11 +161,21 @@ def test_every_block_has_all_that_was_served_outside_its_named_spans_and_no_more
         assert bench.stored["one"] <= sum(served.values())
     named = bench.settle().named("one")
     for at_s, count in served.items():
-        served_s = 4 if at_s == 5 and tells == "created" else at_s - 5  # Not before its series began.
+        is_baseline = at_s == 5 and tells == "created" and rule is SEEN
+        served_s = 4 if is_baseline else at_s - 5  # Not before its series began.
         assert stored[at_s] >= count or any(start <= served_s < end for start, end in named)
     for block in range(30):
         assert bench.included("one", block)[0] <= sum(served[100 * block + at] for at in range(5, 100, 10))
     assert bench.stored["one"] > sum(served.values()) / (2 if tells != "nothing" else 10)
+
+
+@same_bytes_as("an idle process")
+def test_a_restart_that_reaches_the_very_same_count_is_counted_or_named():
+    """The one case that the test above excuses. The second page is a new process's."""
+    bench = Bench(ONE)
+    for at_s in 5, 15:
+        bench.scrape(at_s, page({"200": 1}))
+    assert bench.settle().stored["one"] == 1 or bench.named("one")[-1][1] == 15
 
 
 @pytest.mark.parametrize("lag_s", [3, 45, 400])
