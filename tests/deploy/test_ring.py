@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from switchback.errors import UnavailableError
+from tests.deploy.repeating import each_run
 from verification.harness import etcd, network, sandbox
 from verification.harness.servers import Servers
 from verification.harness.waiting import until
@@ -47,9 +48,8 @@ def test_etcd_takes_writes_though_each_server_cannot_call_the_next(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The launcher cannot reach etcd's sockets.")
 def test_etcd_outlasts_a_ring_in_a_container(tmp_path):
-    result = sandbox.run("tests.deploy.test_ring", tmp_path, "contained")
-    result.check_returncode()
-    assert result.stdout.strip() == "True"
+    for printed in each_run("tests.deploy.test_ring", tmp_path, "contained"):
+        assert printed == "True"
 
 
 if __name__ == "__main__":

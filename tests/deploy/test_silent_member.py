@@ -12,6 +12,7 @@ import pytest
 from switchback.deploy.etcd.vacancy import DEAD_AFTER_S
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
+from tests.deploy.repeating import each_run
 from verification.harness import etcd, network, sandbox
 from verification.harness.servers import Servers
 from verification.harness.waiting import until
@@ -56,9 +57,8 @@ def test_etcd_commits_while_a_silent_member_s_seat_is_vacated(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The launcher cannot reach etcd's sockets.")
 def test_etcd_commits_while_a_seat_is_vacated_in_a_container(tmp_path):
-    result = sandbox.run("tests.deploy.test_silent_member", tmp_path, "contained")
-    result.check_returncode()
-    assert float(result.stdout) < LONGEST_PAUSE_S
+    for printed in each_run("tests.deploy.test_silent_member", tmp_path, "contained"):
+        assert float(printed) < LONGEST_PAUSE_S
 
 
 if __name__ == "__main__":

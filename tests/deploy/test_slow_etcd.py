@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from switchback.errors import UnavailableError
+from tests.deploy.repeating import each_run
 from verification.harness import etcd, sandbox
 from verification.harness.servers import Servers
 
@@ -22,9 +23,8 @@ def takes_a_write(folder):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd's own timeouts are fixed when it starts.")
 def test_etcd_takes_writes_while_every_sync_takes_eight_seconds(tmp_path):
-    result = sandbox.run("tests.deploy.test_slow_etcd", tmp_path)
-    result.check_returncode()
-    assert result.stdout.strip() == "True"
+    for printed in each_run("tests.deploy.test_slow_etcd", tmp_path):
+        assert printed == "True"
 
 
 if __name__ == "__main__":
