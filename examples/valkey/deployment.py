@@ -10,6 +10,7 @@ import sys
 import time
 from collections import Counter
 from pathlib import Path
+from statistics import median_low
 
 import aiohttp
 import redis
@@ -95,7 +96,7 @@ class Deployment:
         self._unanswered = Counter()
         self._turn = 0
 
-    async def start(self, cache_bytes: int) -> None:
+    async def start(self) -> None:
         *primaries, replica = self.servers
         await until(lambda: all(server.client.ping() for server in self.servers))
         for index, server in enumerate(primaries):
@@ -106,8 +107,6 @@ class Deployment:
         await until(lambda: all("slave" in server.cluster("NODES") for server in self.servers))
         await until(lambda: replica.client.info("replication")["master_link_status"] == "up")
         self._serving = list(await asyncio.gather(*(self._start_pod() for _ in range(PODS))))
-        for server in self.servers:
-            server.client.config_set("maxmemory", server.client.info("memory")["used_memory"] + cache_bytes)
 
     async def search(self, session: aiohttp.ClientSession, query: dict[str, str]) -> None:
         self._turn += 1
@@ -153,6 +152,14 @@ class Deployment:
         new = self.targets_file.with_suffix(".new")
         new.write_text(json.dumps([{"targets": list(self._pods)}]))
         new.rename(self.targets_file)
+
+
+def limit_memory(copies: list[Deployment], cache_bytes: int) -> None:
+    """Alike in every copy. What a server uses at one moment includes buffers that come and go."""
+    for twins in zip(*(copy.servers for copy in copies), strict=True):
+        used_bytes = median_low(server.client.info("memory")["used_memory"] for server in twins)
+        for server in twins:
+            server.client.config_set("maxmemory", used_bytes + cache_bytes)
 
 
 async def _counters(session: aiohttp.ClientSession, pod: str) -> Counter:

@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 import aiohttp
 import numpy as np
-from deployment import REGIONS, Deployment, Processes, program
+from deployment import REGIONS, Deployment, Processes, limit_memory, program
 
 BIN = Path(sys.executable).parent
 ROUTES_A_SEARCH = 40
@@ -104,7 +104,8 @@ async def experiment(processes: Processes, size: Size, seed: int) -> dict[str, d
     """Return the means of the copies that never flip."""
     policies = {"flipped": "allkeys-lru", "lru": "allkeys-lru", "lfu": "allkeys-lfu"}
     copies = [Deployment(processes, name, policy, size.fare_lasts_s) for name, policy in policies.items()]
-    await asyncio.gather(*(copy.start(size.cache_bytes) for copy in copies))
+    await asyncio.gather(*(copy.start() for copy in copies))
+    limit_memory(copies, size.cache_bytes)
     flipped, *fixed = copies
     processes.start(
         *(BIN / "switchback", "agent", "--cluster", "cache-01"),
