@@ -16,7 +16,9 @@ This is the present state of each. Paths are under tests/, or else under verific
 | node/test_on_flip_endings, test_green | A child began a request before it had to leave treatment. | It need begin none. |
 | node/test_real_faults; agent/series/test_clock_put_right | Only a restore undid a wrong date. | `clock --accept` does. |
 | upgrade/test_halt_through_an_old_server | Deleted | The same four cases, against the fields that 0.6.0 reads |
-| agent/series/test_increases, late series | They brought no past under `added`. | Their pasts are back. |
+| agent/series/test_increases, late series | They brought no past under `added`. | Their pasts are back, with or without a start time. |
+| The same, in random blocks | The first uncounted increase was named from second 4. | From second 0. Only the newer `observed` cases have 4, when their series begins. |
+| The same, a slight doubt | Its page had `asked_up 1`. | It also runs without: with the old numbers under `observed`, and the exact count under `added`. |
 | halting/test_after_incidents; calibration's halting_world.py | A new watch was given the usual levels. | Each also has a watch that knows none. |
 | analysis/test_sheets | 12.5 among whole numbers was read. | It is refused. |
 
@@ -36,6 +38,8 @@ This is the present state of each. Paths are under tests/, or else under verific
 | promise_check/ending_checks.py | It excuses a killed process's last 13 s. | `test_a_request_that_began_just_before_its_process_was_killed_is_counted` |
 | server/test_unknown_nodes | Seals name no newborn or clone. | `test_seals_name_a_node_that_is_cut_off_before_a_server_knows_of_it`, for a newborn. It passes for a clone. |
 | halting/test_rules | 16 blocks, for 4 or 8 | `test_plain_harm_in_seals_halts_within_eight_blocks` |
+| agent/series/test_increases | One restart goes unnamed. | `test_a_restart_that_reaches_the_very_same_count_is_counted_or_named` |
+| agent/series/test_contract | It expected wrong answers. | Six in that file demand the truth. |
 | analysis/test_bound | A hidden leak ships, with a caveat. | `test_a_leak_does_not_ship_when_rosters_show_that_a_restart_split_the_longest_hold` |
 | analysis/test_silences | Hangs ship if nobody counts requests. | `test_an_uncounted_tenth_that_goes_unrecorded_in_the_hold_that_ends_the_run_does_not_ship` is the old test. `test_a_few_hangs_that_nobody_counts_do_not_ship` has fewer hangs. |
 | halting/test_suspending, test_quiet_harm | Treatment resumes after hours, and not within 1,000 or 1,200 s. | `test_a_lasting_change_is_suspended_for_under_a_thousand_seconds`, `test_traffic_that_halves_for_good_is_suspended_for_under_twenty_minutes`. [Harm that heals in 20 minutes gives the same numbers.](bugs/six-hours-gave-harm-its-treatment-back.md) |
@@ -57,10 +61,7 @@ The models that fixed these areas give the reasons below. Nobody else has checke
 
 | Test | It still allows | The reason given |
 |---|---|---|
-| agent/series/test_increases | One restart goes unnamed. | It has the bytes of an idle page. |
-| The same, in random blocks | The first uncounted increase is named from second 4, and not 0. | Its series begins then. |
 | agent/series/test_copies, test_forks, test_split_exports | Copies and writers that share an id are named, and not counted exactly. | Exact counts needed the guesses that f6413045 deleted. |
-| agent/series/test_contract | Wrong answers for a swap that is a little ahead, a small past and a dropped delta | A healthy source sends the same bytes. |
 
 ## A later reading
 

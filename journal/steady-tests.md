@@ -149,6 +149,27 @@ A second model read 51 changed tests, up to ed0d584b. It accepted the one for lu
 
 [The tests that had been eased](eased-tests.md) have their own page.
 
+## The fourth round of fixes
+
+The tests that were thought at risk ran 20 times each, at loads of about 15 to 105 on 32 cores. The chart's test, test_whose_debt, test_damaged_spools and test_ring never failed.
+Nor did the limit of 2 s in test_silent_member, whose longest pause in 24 further runs was 0.11 s. Two tests were unsteady.
+
+**`test_etcd_commits_while_a_seat_is_vacated_in_a_container`** is expected to fail, and passed 2 runs of 20, which fails the suite. etcd pauses only for what is left of a blocked write
+when the member is removed. We guessed that a write blocks for 10 s, and filled the socket later. That was worse: 4 of 24 runs had no pause of 2 s. Timings showed that it mostly blocks for 5 s,
+and at times begins before the test's own write. So the timing is as it was, and the test demands a short pause in each of eight runs. It ends at the first long one. The two other expected failures
+that rest on etcd's races do the same.
+
+**The Valkey example** would have failed its test in 2 of 58 runs. In one, every copy slowed to a third of its traffic for 50 s, as did other tests just then, and five pairs were left.
+In the other, it found +4.6 points, from +4.0 to +5.2, where the truth was +6.1. That run kept no blocks, and **its cause is not known**.
+
+| Guess | What was measured |
+|---|---|
+| A server was not driven. | In 688 looks within the kept windows of 18 runs, every server had the block's arm. |
+| The copies are not twins. | True: each limit rested on one reading of `used_memory`, and servers held 211 to 233 keys. They now share their limits, and 44 runs passed. The usual error hardly changed, at about 0.4 points. The flipped copy holds 3% fewer keys, probably for the agent's connection. |
+| Each server's hash seed biases its evictions. | With one `hash-seed`, the error in 15 runs was about 0.35 points. Not kept, since Redis lacks that setting. |
+
+The test's limit is unchanged, so it may still fail about once in 100 runs.
+
 ## Not taken
 
 These would also lower the odds, but by a longer limit or a second try: 60 s for the stores in tests of their answers, a longer trust for forked children, a longer lease in
