@@ -14,7 +14,13 @@ An agent of 0.6.0 reports nothing, so its leaving stands for that word, for the 
 
 **What that first missed,** as a model tester of the fix showed. A word that came late excused a later rollback by hand, so one from before treatment was last applied is now ignored.
 A survivor raced its killed twin's watchdog, so it now holds control whenever it finds itself alone. And a watchdog whose folder a new agent took left without a word.
-That is still open. Having it speak was undone: `halt` then lacked the new agent's own state in 7 of 10 runs, and in none of 20 without that word.
+Having it send its usual word failed in 7 of 10 runs. That is a whole state, with the pending restore that it had, and dated later than the new agent's. An agent sends its own only
+when it changes, so `halt` waited for a restore that had been made. This word is now dated 0, so the ledger takes only its `undone_us`. It is sent only if the dead agent had a twin,
+since its connection makes a lone successor hold control for a while.
+
+**Still open.** The restarted agent can inherit the twin's false rollback before that word comes. If the twin then leaves before it has set treatment again, control stands, and `status` says so.
+The ledger does not say when a rollback was seen, so lifting inherited ones would also undo a person's rollback of another experiment.
+`test_an_agent_does_not_inherit_a_rollback_that_was_a_watchdog_s_restore` is expected to fail.
 
 To leave the target to the agent that stays was rejected: two that stop together would each leave it to the other, on treatment.
 

@@ -96,3 +96,22 @@ def test_a_killed_agents_watchdog_leaves_the_cache_to_the_agent_that_stays(rig, 
     old.process.send_signal(signal.SIGKILL)
     until(lambda: not alive(watchdog), patience_s=40)
     until(lambda: cache.policy() == LFU and not rig.troubles())
+
+
+def test_one_of_two_agents_that_crashes_and_restarts_at_once_does_not_end_treatment(rig, cache):
+    own = "--cluster", rig.create(), "--valkey", cache.url, "--name", "cache", "--hits", "y", "--poll", "20ms"
+    own += "--timeout", "8s", "--state-dir"
+    old = Agent(rig, *own, rig.folder / "old")
+    until(lambda: cache.policy() == LFU)
+    (watchdog,) = psutil.Process(old.process.pid).children()
+    twin = Agent(rig, *own, rig.folder / "twin")
+    until(lambda: all("Another agent" in each.said() for each in (old, twin)))
+    cache.await_readings(20)
+    until(lambda: cache.policy() == LFU)
+    old.process.send_signal(signal.SIGKILL)
+    until(lambda: cache.policy() != LFU)
+    new = Agent(rig, *own, rig.folder / "old")
+    until(lambda: not alive(watchdog) and "Another agent" in new.said(), patience_s=60)
+    new.process.terminate()
+    new.process.wait(60)
+    until(lambda: cache.policy() == LFU and not rig.troubles(), patience_s=60)

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from switchback.agent.targets import notice
 from switchback.agent.targets.driver import Driver
+from switchback.agent.targets.handovers import Handovers
 from switchback.agent.targets.membership import Membership
 from switchback.agent.targets.observer import Look, Observer
 from switchback.agent.targets.pending import PendingRestore
@@ -182,13 +184,29 @@ async def test_an_agent_that_finds_itself_alone_lets_the_other_s_watchdog_finish
     assert treatment_us - control_us > 15 * S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its word would replace the new agent's.")
-def test_a_watchdog_that_has_set_control_says_so_though_a_new_agent_has_its_folder(tmp_path):
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_a_watchdog_that_has_set_control_says_so_though_a_new_agent_has_its_folder(tmp_path, is_shared):
     spec = Mock(open=lambda: Pool(TREATMENT, takes_s=0), converges_us=0, timeout_s=3)
-    restorer = _Restorer(Orders(0, str(tmp_path), spec, 1), Duty(ON_TREATMENT))
+    restorer = _Restorer(Orders(0, str(tmp_path), spec, 1), Duty(ON_TREATMENT, is_shared=is_shared))
     restorer.step()
     restorer._turn, restorer._tell = lambda: contextlib.nullcontext(False), Mock()
-    assert not restorer.restore() and restorer._tell.called
+    assert not restorer.restore() and restorer._tell.called == is_shared
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ledger does not say when it was seen.")
+def test_an_agent_does_not_inherit_a_rollback_that_was_a_watchdog_s_restore():
+    handovers = Handovers(first := CacheState(2 * S, rolled_back=("e",), agent=1, undone_us=0))
+    assert handovers.hear(CacheState(first.at_us, undone_us=S), False, 9 * S) == {"e"}
+
+
+async def test_that_word_leaves_the_new_agent_s_state_as_it_is(monkeypatch):
+    (targets := Targets()).take("v", CacheReport(state=(last := CacheState(S, agent=1))), [], S)
+    stream = Mock(first_state=last, link=AsyncMock(), close=AsyncMock(), now=lambda: Interval(9 * S, 9 * S))
+    stream.cut = lambda _rows, seen, at_us: targets.take("v", seen.report, [], at_us)
+    monkeypatch.setattr(notice, "link_config_of", lambda *_: Mock(clock=Mock(monotonic_us=lambda: 5)))
+    monkeypatch.setattr(notice, "open_stream", lambda *_: stream)
+    await notice.send_notice(Mock(), None, retire=False, undone_us=5)
+    assert targets.state_of("v") == CacheState(S, agent=1, undone_us=pytest.approx(9 * S, abs=9))
 
 
 def test_the_ledger_keeps_a_leaving_agent_s_word_though_the_other_has_spoken_since():

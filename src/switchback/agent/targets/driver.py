@@ -428,7 +428,8 @@ class Driver:
         state = self._state
         self._membership.pending = pending = state.pending.with_unsettled(state.settings_in(*UNSETTLED))
         reached = self._keeper.inherited and state.last is not None and state.last.local
-        self._watch.beat(Duty(pending, reached, unseen=state.settings_in(Phase.INHERITED) | state.treated))
+        unseen = state.settings_in(Phase.INHERITED) | state.treated
+        self._watch.beat(Duty(pending, reached, unseen=unseen, is_shared=self._observer.name_is_shared))
 
     async def _answer_question(self) -> None:
         if not (question := self._stream.question):

@@ -29,7 +29,7 @@ class TargetName(msgspec.Struct, frozen=True):
 
 async def send_notice(
     target: TargetName,
-    state: CacheState,
+    state: CacheState | None,
     *,
     retire: bool,
     unless_taken_over: bool = False,
@@ -37,7 +37,8 @@ async def send_notice(
 ) -> None:
     """`state` is given the present time. A retired target is taken over once an agent has reported on it.
 
-    `undone_us` is on this machine's monotonic clock.
+    `undone_us` is on this machine's monotonic clock. With no `state` it tells only that, in a state dated 0,
+    which replaces no agent's.
     """
     link_config = link_config_of(target.config, target.cluster)
     stream = open_stream(link_config, MemoryFolder(), new_stream_id(first_shard=True), target.name, "app")
@@ -50,11 +51,14 @@ async def send_notice(
                 stream.news.clear()
     now = stream.now() if stream.ready else None
     if now and (last := stream.first_state) and not (unless_taken_over and last.agent):
-        state = replace(state, at_us=now.high_us, rolled_back=last.rolled_back, members=last.members)
+        if state is None:
+            state = CacheState(0)
+        else:
+            state = replace(state, at_us=now.high_us, rolled_back=last.rolled_back, members=last.members)
         if undone_us:
             age_us = link_config.clock.monotonic_us() - undone_us
             state = replace(state, undone_us=max(0, now.low_us - age_us - drift_us(age_us)))
-        if not retire:  # It is the watchdog, which has read the target.
+        if state.at_us and not retire:  # It is the watchdog, which has read the target.
             stored = LeftBehind.of(last.pending_restore).stored_with(
                 PendingRestore.decode(state.pending_restore)
             )

@@ -72,6 +72,8 @@ class Duty(msgspec.Struct, frozen=True):
     """False once its driver has ended, so that no more beats are due."""
     unseen: frozenset[str] = frozenset()
     """Settings that may have been written last with treatment. They get control, even if they show it."""
+    is_shared: bool = False
+    """Another agent drives the target too, and must be told that this control is no rollback by hand."""
 
 
 class _Beat(msgspec.Struct, array_like=True):
@@ -159,7 +161,7 @@ class _Restorer:
         self._state_dir = StateDir(Path(orders.state_dir))
         self._target = orders.spec.open()
         self._state = State().inheriting(duty.pending, duty.unseen)
-        self._reached = duty.reached
+        self._reached, self._is_shared = duty.reached, duty.is_shared
         self._down = False
         self._problem = ""
         self._undone_us = 0
@@ -226,6 +228,8 @@ class _Restorer:
         while self._state.pending:
             with self._turn() as ours:
                 if not ours:
+                    if self._is_shared and self._undone_us:
+                        self._tell(done=True, is_succeeded=True)
                     return False
                 watched = time.monotonic() > watch_until_s
                 done = self.step(keep_pending=not watched)
@@ -282,7 +286,7 @@ class _Restorer:
                 held = True
             yield held or os.getppid() == self._orders.agent_pid
 
-    def _tell(self, done: bool, returned_as: int = 0) -> None:
+    def _tell(self, done: bool, returned_as: int = 0, is_succeeded: bool = False) -> None:
         if self._orders.name is None:
             return
         pending = self._state.pending.encode()
@@ -294,8 +298,8 @@ class _Restorer:
                 asyncio.run(
                     send_notice(
                         self._orders.name,
-                        state,
-                        retire=self._down,
+                        None if is_succeeded else state,
+                        retire=self._down and not is_succeeded,
                         unless_taken_over=bool(returned_as),
                         undone_us=self._undone_us,
                     )
