@@ -9,7 +9,7 @@ a sum of 0. The stock Python client did the same after one observation of 1.8e19
 
 **Fix.** Each series' increase is compared with its own buckets. If they are off by over a tenth of the source's sum in all, the source's values in that interval are invalid and named.
 The tenth is for clients that read the sum a moment after the buckets. An increase of under ten observations is judged if its sum stood still, or once ten have come that way and the source's signed errors add up to a tenth of all its sums.
-A sum that is merely early or late cancels there. A source's first nine such values are still believed, since the value that explains them may lie before the first reading or in the next.
+A sum that is merely early or late cancels there. Among a source's first nine such values the errors must add up to half. A tenth was tried there too, and made 21 of a healthy cache's 63 values invalid.
 The first fix judged each series alone, and a model tester found that redis_exporter's own `INFO` call, whose sum is one call behind, then made a healthy cache invalid.
 The lowest bucket has no floor, since a histogram may observe negative values, unless the sum has not moved at all.
 

@@ -35,14 +35,13 @@ def test_a_sum_that_its_buckets_rule_out_is_invalid_and_named(fault, values, rul
     assert "buckets rule out" in bench.said("ms")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A sum may be read before its buckets are.")
 def test_a_wrong_sum_is_named_in_a_source_s_first_few_values():
     assert observed(MS, [70], edit=times(1000)).named("ms")
 
 
 @pytest.mark.parametrize("factor", [1000, 0.001, 1])
 def test_a_wrong_sum_is_named_though_each_reading_has_one_value(factor):
-    assert observed(MS, [70], edit=times(factor), readings=30).named("ms") == [(90, 290)] * (factor != 1)
+    assert observed(MS, [70], edit=times(factor), readings=30).named("ms") == [(0, 290)] * (factor != 1)
 
 
 @pytest.mark.parametrize("values", [[100], [50.001], [0, 0], [-30, 2], [9000, 3]], ids=str)

@@ -16,6 +16,8 @@ IMPOSSIBLE_SUM = (
 _FEW = 10
 _SLACK = 0.1
 """The share of a source's sum by which its series may contradict their buckets."""
+_EARLY_SLACK = 0.5
+"""Among its first few values, one whose sum is late is a large share."""
 
 
 @dataclass
@@ -38,5 +40,5 @@ class Sums:
         counted.count += count * (count < _FEW)
         counted.size += abs(total)
         counted.excess += excess
-        is_off = counted.count >= _FEW and abs(counted.excess) > _SLACK * counted.size
+        is_off = abs(counted.excess) > (_SLACK if counted.count >= _FEW else _EARLY_SLACK) * counted.size
         return abs(excess) * (is_off or count >= _FEW or not total) - _SLACK * abs(total)
