@@ -3,13 +3,18 @@
 from collections import deque
 from unittest.mock import Mock
 
+import prometheus_client
 import pytest
+from prometheus_client.multiprocess import MultiProcessCollector
+from prometheus_client.values import MultiProcessValue
 
 from switchback.agent.series.cadence import Cadence
 from switchback.agent.series.receiver import _Line
 from switchback.spans import union
 from tests.agent.series.meters import Bench, S, T, counter, gauge, level, ratio, request, same_bytes_as, us
 from tests.agent.series.test_copies import ID, line, port  # noqa: F401
+from tests.agent.series.test_increases import ONE
+from tests.agent.series.test_outages import experiment
 
 MEMORY = gauge("memory", "memory")
 
@@ -131,11 +136,11 @@ def test_a_gap_in_deltas_is_a_death_if_the_connection_broke(port, line, gap_s, c
 @pytest.mark.parametrize(
     ("connected_s", "peers_every_s", "ending"),
     [
-        (0, None, "complete"),
-        (0, 15, "complete"),
+        (0, None, "exited"),
+        (0, 15, "exited"),
         (9, None, "unread"),
         (0, 1, "unread"),
-        pytest.param(None, None, "complete", marks=same_bytes_as("a crash behind that Collector")),
+        pytest.param(None, None, "exited", marks=same_bytes_as("a crash behind that Collector")),
     ],
 )
 def test_a_job_that_shuts_down_before_its_first_interval_has_not_died(connected_s, peers_every_s, ending):
@@ -200,6 +205,28 @@ def test_a_restart_between_two_scrapes_of_a_federating_prometheus_is_a_death():
     assert unread(bench.unread) == [(30, 46)] and bench.stored["m"] == 60 + 75
 
 
+@pytest.mark.parametrize("others", [{}, {"b": -9}], ids=["alone", "beside another"])
+def test_a_restart_that_misses_a_scrape_of_a_federating_prometheus_is_a_death(others):
+    bench = federated(lambda at_s: others | ({} if at_s == 45 else {"a": 46 if at_s > 45 else -50}))
+    assert unread(bench.unread) == [(30, 60)]
+
+
+def test_a_process_that_only_misses_a_scrape_of_a_federating_prometheus_has_not_died():
+    assert not federated(lambda at_s: {"b": -9} | ({} if at_s == 45 else {"a": -50})).unread
+
+
+def test_another_job_on_its_instance_does_not_hide_a_restart():
+    bench = Bench(ratio("m", "asked", "asked"))
+    for at_s in 0, 10:
+        lines = (
+            f'{name}{{instance="host",job="{job}"}} {value} {us(at_s) // 1000}\n'
+            for job, start_s in (("app", at_s - 5), ("node", -900))
+            for name, value in (("asked", at_s), ("process_start_time_seconds", T + start_s))
+        )
+        bench.scrape(at_s, "".join(lines))
+    assert unread(bench.unread) == [(0, 10)]
+
+
 def test_a_process_that_joins_a_federated_page_or_leaves_it_has_not_died():
     bench = federated(lambda at_s: {"a": -50} | ({"b": 29} if 30 <= at_s <= 45 else {}))
     assert not bench.unread and bench.stored["m"] == 75 + 15
@@ -218,3 +245,42 @@ def test_a_process_that_is_killed_just_after_its_third_export_has_died():
     for at_s in 5, 10, 15:
         bench.export(counter("asked", (0, at_s, at_s)), **ID)
     assert bench.cadence.ending(0) == "unread"
+
+
+@pytest.mark.parametrize(
+    "first_used_s", [0, 1.5, pytest.param(9, marks=same_bytes_as("a job that shuts down after 6 s"))]
+)
+def test_a_process_that_is_killed_just_after_its_first_export_has_died(first_used_s):
+    bench = Bench(ratio("m", "asked", "asked"))
+    bench.cadence = Cadence(deque([15 * S] * 9))
+    bench.export(counter("asked", (first_used_s, 15, 100)), **ID)
+    assert bench.cadence.ending(0) == "unread"
+
+
+def test_a_process_that_exits_just_after_its_only_export_is_named_until_then(line):  # noqa: F811
+    line.grant(source := line.source(), experiment("e", ONE, 0, 90))
+    source.meter.complete_us = source.meter.increases.read_us = us(10)
+    line.now_s = 30
+    source.end("exited")
+    assert line.named("one")[-1][1] == 12 and not any(report.unread for _, report in line.sent if report)
+
+
+@same_bytes_as("a shutdown, since the SDK shuts down at any exit")
+def test_a_python_app_that_dies_of_an_uncaught_exception_has_died():
+    bench = Bench(ONE)
+    for at_s in *range(10, 90, 10), 83:
+        bench.export(counter("asked_total", (0, at_s, at_s)), **ID)
+    assert bench.cadence.ending(0) == "unread"
+
+
+@same_bytes_as("one worker that serves throughout")
+def test_a_worker_that_crashes_behind_a_multiprocess_page_has_died(monkeypatch, tmp_path):
+    monkeypatch.setenv("PROMETHEUS_MULTIPROC_DIR", str(tmp_path))
+    MultiProcessCollector(registry := prometheus_client.CollectorRegistry())
+    bench, at_s = Bench(ONE), 0
+    value_of = MultiProcessValue(lambda: "first" if at_s < 50 else "replacement")
+    asked = value_of("counter", "asked", "asked_total", (), (), "")
+    for at_s in range(0, 100, 10):
+        asked.inc(10)
+        bench.scrape(at_s, prometheus_client.generate_latest(registry).decode())
+    assert bench.settle().unread

@@ -1,7 +1,8 @@
 """What the times of a source's exports say. No I/O, and no clock.
 
 OTLP has no goodbye, and no numbering. But an SDK exports by a timer, and once more when it is shut down. So a
-last export that comes early is a goodbye, and so is a young process's if it exits at once.
+last export that comes early is a goodbye. A first export cannot show that it came early, so a process that
+exits just after it is in doubt.
 
 A process that has only deltas exports nothing while it is idle, which is also how a lost export looks. Only
 its connection can tell: a request that fails is refused, or breaks the connection.
@@ -12,7 +13,7 @@ from collections import deque
 
 from switchback.agent.series.otlp import Export
 from switchback.agent.series.points import UP, Point, Series
-from switchback.agent.series.source import Ending
+from switchback.agent.series.source import EXIT_WITHIN_US, Ending
 from switchback.clock import SECOND_US
 from switchback.spans import Span
 
@@ -21,8 +22,6 @@ USUAL_EVERY_US = 60 * SECOND_US
 MISSED_EXPORTS = 3
 """After this many, and no sooner than an exporter's own timeout, a source has gone."""
 EXPORT_TIMEOUT_US = 10 * SECOND_US
-EXIT_WITHIN_US = 2 * SECOND_US
-"""A process that is connected for longer after its last export may have gone on serving."""
 BUSY = 8
 """A process that had something to export so many times in a row is not taken to be idle at the next."""
 REMEMBERED = 16
@@ -51,6 +50,8 @@ class Cadence:
         """Of the latest export."""
         self._has_deltas = self._is_steady = self._splits = self._chains = False
         self._in_a_row = self._unbroken_from_us = 0
+        self._age_us = 0
+        """Of its oldest series, at its first export."""
         self._line: object = None
         self._ends_us: dict[Series, int] = {}
         self._earlier_ends_us: dict[Series, int] = {}
@@ -94,6 +95,9 @@ class Cadence:
         """
         is_next, last_us = self.is_next(export), self.end_us
         self._is_steady |= export.is_steady
+        if not self._gaps_us:
+            dated = (point for _, point in export.page.points + export.page.unwanted if point.start_us)
+            self._age_us = max([self._age_us, *(each.end_us - each.start_us for each in dated)])
         if line is None or line is not self._line:
             self._line, self._unbroken_from_us = line, export.end_us
         deltas = {series: point for series, point in export.page.points if point.delta}
@@ -133,16 +137,18 @@ class Cadence:
     def ending(self, connected_us: int | None = None) -> Ending:
         """Of a source that has stopped exporting. Its own connection lasted so much longer, if known."""
         outlived = connected_us is not None and connected_us > EXIT_WITHIN_US
-        if self.said_goodbye() or (connected_us is not None and not outlived and self._is_young):
+        if self.said_goodbye():
             flushes = any(2 * gap_us <= self.every_us for gap_us in list(self._gaps_us)[1:-1])
             return "uncertain" if outlived or flushes else "complete"
+        if connected_us is not None and not outlived and self._may_be_a_job:
+            return "exited"
         return "uncertain" if self.may_idle else "unread"
 
     @property
-    def _is_young(self) -> bool:
-        """It has exported once, and its timer is probably so slow that few crashes come just then."""
+    def _may_be_a_job(self) -> bool:
+        """It has exported once, and its series were too young then to show that its timer was due."""
         every_us = statistics.median_high(self._peers_us) if self._peers_us else self.every_us
-        return not self._gaps_us and every_us > 2 * EXIT_WITHIN_US
+        return not self._gaps_us and max(self._age_us, EXIT_WITHIN_US) + EXIT_WITHIN_US < every_us
 
     @property
     def may_idle(self) -> bool:

@@ -188,7 +188,7 @@ def parse_exposition(body: bytes, rules: Rules, openmetrics: bool = False) -> Pa
     starts_us = {series: _time_us(point.total) for series, point in levels.items() if series.name == START}
     page.started_us = max(starts_us.values(), default=0)
     page.starts_us = {
-        process: at_us
+        (process, dict(each.labels).get("job", "")): at_us
         for each, at_us in starts_us.items()
         if (process := process_of(each, levels[each].end_us))
     }

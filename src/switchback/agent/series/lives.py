@@ -20,7 +20,9 @@ class Lives:
         self._started_us = self._newest_start_us = 0
         self.restarted: set[str] = set()
         """Of the instances on the latest page, if that passes on other processes' samples."""
-        self._starts_us: dict[str, int] = {}
+        self._starts_us: dict[tuple[str, str], int] = {}
+        self._absences: dict[tuple[str, str], int] = {}
+        """The pages in a row that have lacked each. A process that has crashed misses some."""
         self._servers: deque[str] = deque(maxlen=MEMORY)
 
     def see(self, reading: Reading, read_us: int) -> Change | None:
@@ -28,10 +30,8 @@ class Lives:
         started_us, server, servers = reading.page.started_us, reading.page.server, self._servers
         self.is_anonymous = reading.whole and reading.page.is_anonymous
         change: Change | None = None
-        before_us, self._starts_us = self._starts_us, reading.page.starts_us
-        both = before_us.keys() & self._starts_us.keys()
-        self.restarted = {each for each in both if not is_same_start(before_us[each], self._starts_us[each])}
-        if self._starts_us:
+        self._see_instances(reading.page.starts_us)
+        if reading.page.starts_us:
             change = "restarted" if self.restarted else None
         elif started_us and self._started_us and not is_same_start(started_us, self._started_us):
             born_us = started_us + reading.shifts_us[1] + CLOCK_SLACK_US
@@ -45,6 +45,14 @@ class Lives:
         if server and not (servers and server == servers[-1]):
             servers.append(server)
         return change
+
+    def _see_instances(self, starts_us: dict[tuple[str, str], int]) -> None:
+        before_us = self._starts_us
+        both, absent = before_us.keys() & starts_us.keys(), before_us.keys() - starts_us.keys()
+        self.restarted = {each[0] for each in both if not is_same_start(before_us[each], starts_us[each])}
+        self._absences = {each: self._absences.get(each, 0) + 1 for each in absent}
+        self._starts_us = {each: before_us[each] for each in absent if self._absences[each] < MEMORY}
+        self._starts_us |= starts_us
 
 
 class Starts:

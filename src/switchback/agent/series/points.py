@@ -147,8 +147,8 @@ class Page:
     """By wanted name, how far off the spelling is of each metric of deltas that answers to it."""
     started_us: int = 0
     """When the process began, by its own clock, if it says."""
-    starts_us: dict[str, int] = field(default_factory=dict)
-    """The same for each process whose samples it passes on. See `process_of`."""
+    starts_us: dict[tuple[str, str], int] = field(default_factory=dict)
+    """The same for each process whose samples it passes on, by instance and job. See `process_of`."""
     server: str = ""
     """What names this run of the server behind an exporter, if it says."""
     ups: dict[Series, bool] = field(default_factory=dict)

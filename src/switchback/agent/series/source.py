@@ -46,8 +46,11 @@ if TYPE_CHECKING:
 MAX_SOURCES = 1000
 """For one agent."""
 NOT_OWNER = "Another agent owns it, or its server. This one will take over when that one stops."
-Ending = Literal["complete", "uncertain", "unread", "handed_over"]
-"""What is named of the time since the last reading. The last names the time to come as well."""
+EXIT_WITHIN_US = 2 * SECOND_US
+"""A process that is connected for longer after its last export may have gone on serving."""
+Ending = Literal["complete", "exited", "uncertain", "unread", "handed_over"]
+"""What is named of the time since the last reading. `exited` is `uncertain` for `EXIT_WITHIN_US`, and the
+last names the time to come as well."""
 
 _NO_ROWS = Part([], 0, 0)
 _ANSWERED_WITHIN_US = SECOND_US
@@ -342,9 +345,10 @@ class Source(AgentStream):
         if missed := self._missed(()):
             self._report(self._watermark_us, uncertain=missed)
         from_us, unread, uncertain, self.needs_schedule = self._unread_from_us, [], [], False
-        if ending in ("complete", "uncertain"):
+        if ending in ("complete", "exited", "uncertain"):
             # Series that lag behind the readings have not told of the time since.
             to_us = now.high_us if ending == "uncertain" else self.meter.increases.read_us or 0
+            to_us += EXIT_WITHIN_US * (ending == "exited")
             uncertain = self.meter.doubt_all((from_us, to_us), "", self._stamps()) if from_us < to_us else []
         elif self.rules.rules:
             ahead_us = max((each.lease_us for each in self.grant_state.experiments), default=0)
