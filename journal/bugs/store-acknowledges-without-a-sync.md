@@ -15,7 +15,6 @@ Refusing SeaweedFS by its `Server` header was not built. It would stop running i
 
 **Cost.** Two local syncs after each PUT, one more GET for each object, and room for two minutes of data. A server without that room takes no measurements. It was not timed.
 
-**What is left.** A store that keeps writes in memory for longer, or loses them together with that server's disk. `restore` keeps no copies, since the backup is one.
-A model tester showed that a power cut just after it then loses objects until the backup is restored again. `test_what_a_restore_has_just_put_is_put_back` is expected to fail.
+**What is left.** A store that keeps writes in memory for longer, or loses them together with that server's disk. `restore` [waits instead](power-cut-takes-a-restore-s-objects.md).
 
 **Tests.** `tests/storage/test_recent_objects.py` and `tests/deploy/test_lost_objects.py`.

@@ -13,6 +13,7 @@ from switchback.backup.restore import restore
 from switchback.backup.target import Target
 from switchback.cli.client import Client
 from switchback.deploy.install import Install
+from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
 from switchback.log.chain import Head, decode_head, read_chapter
 from switchback.log.policy import Policy, RetentionPeriod
@@ -147,3 +148,16 @@ def test_a_restore_is_run_again_after_a_long_wait_and_a_bad_read(sealed, other, 
     assert policy_in(transact(other, read=[RETENTION])).period < 99
     monkeypatch.setenv("SWITCHBACK_CONFIG", str(other.config_path))
     assert seals("e") == sealed
+
+
+def test_a_malformed_transaction_is_the_caller_s_fault(one_server):
+    manifest, tls = one_server.manifest(), one_server.bundle("s1").tls()
+    url = f"{manifest.servers[0].api_url}/peer/v1/metadata"
+    too_many = {}, {}, [], [f"key{n}" for n in range(1000)]
+    for body in (
+        b"",
+        b"\xc1",
+        *map(msgspec.msgpack.encode, [7, too_many, ({}, {"k": bytes(2 << 20)}, [], [])]),
+    ):
+        with pytest.raises(UnavailableError, match=r"answered 400 .*is not valid"):
+            fetch(tls, url, body, token=manifest.server_token, timeout_s=60)

@@ -2,7 +2,13 @@
 
 import shutil
 
+import pytest
+
 import switchback
+from switchback.backup.folder import BackupFolder
+from switchback.backup.restore import restore
+from switchback.errors import UnavailableError
+from switchback.segments import recent
 from tests.backup.test_restore import other, sealed_everywhere, seals, traffic
 from tests.deploy.test_s3 import seaweed, shared_seaweed
 from tests.fleet.test_live import create
@@ -54,4 +60,37 @@ def test_a_restore_s_retention_deletes_nothing_of_the_history_before_it(seaweed,
     until(lambda: unneeded not in keys())
     assert keys() >= before
     record()
+    assert "The install is whole" in cli("wait", install.folder).stdout
+
+
+def test_what_a_restore_has_just_put_is_put_back(seaweed, install, cli, tmp_path, monkeypatch):
+    def restored():
+        keys = (item["path"] for item in objects.list().collect())
+        return {k: bytes(objects.get(k).bytes()) for k in keys if "restored-" in k and "probes/" not in k}
+
+    def restore_with_power_cuts(count):
+        def progress(text):
+            if text.startswith("Waiting") and len(cuts) < count:
+                cuts.append(restored())
+                objects.delete(list(cuts[-1]))
+
+        cuts = []
+        restore(BackupFolder(tmp_path / "backup"), install, None, None, "", progress)
+        return cuts
+
+    monkeypatch.setattr(recent, "WRITTEN_OUT_S", 0)
+    cli("up", install.folder, "--s3", seaweed.url)
+    objects = seaweed.client(install.manifest().id)
+    with switchback.connect("c", spool_dir=tmp_path / "spool") as node:
+        node.begin().record(latency_ms=1.0)
+        assert node.flush(60)
+    cli("backup", tmp_path / "backup")
+    install.down()
+    shutil.move(install.folder / "data", tmp_path / "before")
+
+    with pytest.raises(UnavailableError, match=r"keeps losing objects.\nThe install stays closed"):
+        restore_with_power_cuts(100)
+    objects.delete(list(restored()))  # The next try would not miss that one's checkpoints.
+    first, second = restore_with_power_cuts(2)
+    assert len(first) > 2 and first == second and first.items() <= restored().items()
     assert "The install is whole" in cli("wait", install.folder).stdout

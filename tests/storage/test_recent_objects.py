@@ -1,5 +1,7 @@
 """A store that acknowledges what it has not synced."""
 
+import contextlib
+
 import pytest
 
 from switchback.errors import DiskFullError, UnavailableError
@@ -85,9 +87,12 @@ def test_only_amazon_s_word_is_taken():
     assert not parse_bucket("https://s3.example.net/fares", KEYS).is_known_to_sync
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the backup has another copy.")
-async def test_what_a_restore_has_just_put_is_put_back(mock, store):
-    await store.put_pack("kept-" + 32 * "0", b"any", ((0, 3),))
-    before, mock.objects = mock.objects, {}
-    await store.settle(0)
-    assert mock.objects == before
+@pytest.mark.parametrize("name", ["restored-1", ""])
+async def test_a_restore_replaces_an_unreadable_object_only_in_its_own_folder(mock, name):
+    async def folder():
+        return name
+
+    mock.fault = lambda request: error(403, "NoChunk") if request.method == "GET" else None
+    with contextlib.nullcontext() if name else pytest.raises(UnavailableError):
+        await S3Segments(mock.bucket, "i", folder=folder).put_pack("kept-" + 32 * "0", b"any", ((0, 3),))
+    assert list(mock.objects.values()) == ([b"any"] if name else [])

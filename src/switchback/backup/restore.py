@@ -3,6 +3,7 @@
 1. Every segment of the backup is checked, before the install is touched.
 2. The key `restore` closes the install to nodes and users. Every later write compares it.
 3. The packs go in. Each shard's log gets a checkpoint without its open blocks, which thus never seal.
+   A bucket that may not sync is given time, and is read back.
 4. The metadata goes in, with every unfinished experiment ended. The last transaction opens the install.
 
 Nothing uses any of it before then, so an interrupted restore is simply run again.
@@ -146,6 +147,7 @@ async def _restore(
             histories, heads = await _new_epoch(
                 target, FolderSegments(folder, lost=backup.lost), backup, state.at_us
             )
+            await target.await_written_out(folder, backup.packs, needed, progress)
             put = (
                 under(snapshot, CREDENTIALS)
                 | under(snapshot, audit_trail.ACTS)

@@ -9,12 +9,14 @@ import msgspec
 
 from switchback.backup.folder import BackupFolder
 from switchback.backup.segments import each
+from switchback.deploy.copies import Progress
 from switchback.deploy.install import Install
 from switchback.deploy.remote import running_peers
 from switchback.errors import FormatError, UnavailableError
 from switchback.metadata.store import Outcome
 from switchback.metadata.transaction import checked
 from switchback.segments import pack as packs
+from switchback.segments import recent
 from switchback.segments.layout import COPIES, Layout
 from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.replicated.remote import RemoteSegments
@@ -22,6 +24,7 @@ from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, Segment
 from switchback.server.http.time import ask_time
 from switchback.server.process import open_bucket
 from switchback.spans import Spans, minus, union
+from switchback.wording.format import count
 
 if TYPE_CHECKING:
     from switchback.segments.s3 import S3Segments
@@ -61,6 +64,9 @@ class Target:
         self._bucket: S3Segments | None = (
             open_bucket(manifest.s3, manifest.id, self.transact) if manifest.s3 else None
         )
+        self._may_lose = not manifest.s3.is_known_to_sync if manifest.s3 else False
+        self._made: dict[str, bytes] = {}
+        """The objects of `put`, if the store may lose them."""
         self._disks = RemoteSegments(home, lambda: self._peers, min(2, len(self._peers)), self._transport)
         cleanup.push_async_callback(self._disks.close)
 
@@ -87,10 +93,42 @@ class Target:
     async def put(
         self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
     ) -> list[Ref]:
-        return await _insist(lambda: (self._bucket or self._disks).put(kind, segments, group))
+        refs = await _insist(lambda: (self._bucket or self._disks).put(kind, segments, group))
+        if refs and self._may_lose:
+            self._made[refs[0].pack], _ = packs.encode(refs[0].pack, 0, segments)
+        return refs
+
+    async def await_written_out(
+        self, folder: BackupFolder, sizes: Mapping[str, int], needed: Mapping[str, Spans], progress: Progress
+    ) -> None:
+        """Until every object has been read back after a power cut could take it. See `segments.recent`."""
+        if not (self._may_lose and (bucket := self._bucket)):
+            return
+        made, lost = list(self._made), set[str]()
+
+        async def put_again(pack: str) -> None:
+            data = self._made[pack]
+            await _insist(lambda: bucket.put_pack(pack, data, ((0, len(data)),), lost.add))
+
+        for _ in range(TRIES):
+            progress(f"Waiting {recent.WRITTEN_OUT_S:.0f} s for the store to write its objects to disk.")
+            await asyncio.sleep(recent.WRITTEN_OUT_S)
+            lost.clear()
+            await self.take_packs(folder, sizes, needed, lost.add)
+            await each(put_again, made, 16)
+            if not lost:
+                return
+            progress(f"The store had lost {count(len(lost), 'object')}, which it has been given again.")
+            sizes = {pack: sizes[pack] for pack in lost if pack not in self._made}
+            made = [pack for pack in lost if pack in self._made]
+        raise UnavailableError("the store keeps losing objects.")
 
     async def take_packs(
-        self, folder: BackupFolder, sizes: Mapping[str, int], needed: Mapping[str, Spans]
+        self,
+        folder: BackupFolder,
+        sizes: Mapping[str, int],
+        needed: Mapping[str, Spans],
+        on_lack: Callable[[str], None] = lambda _: None,
     ) -> None:
         """Return once each is in the bucket, or is synced on three servers (or on the only one).
 
@@ -115,7 +153,7 @@ class Target:
                     f"packs/{pack} passed its check, and then read wrongly at offset {left[0][0]:,}."
                 )
             if bucket:
-                await _insist(lambda: bucket.put_pack(pack, whole, good))
+                await _insist(lambda: bucket.put_pack(pack, whole, good, on_lack))
 
         await each(take, (pack for pack, size in sizes.items() if size <= SMALL_PACK_BYTES), 16)
         await each(take, (pack for pack, size in sizes.items() if size > SMALL_PACK_BYTES), 3)

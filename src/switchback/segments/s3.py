@@ -106,6 +106,7 @@ class S3Segments:
         self._timeout = Timeout()
 
     def _open_at(self, path: str) -> None:
+        self._path = path
         self._store = _open(self._bucket, path, TIMEOUT_S + packs.MAX_PACK_BYTES / SLOWEST_BYTES_PER_S)
         self._singly = _open(self._bucket, path, 2 * TIMEOUT_S, bulk_delete=False)
 
@@ -130,14 +131,25 @@ class S3Segments:
             await self._on_disk(lambda recent: recent.add(pack, data))
         return refs
 
-    async def put_pack(self, pack: str, data: bytes, good: Spans) -> None:
-        """Add the `good` frames of a backup's pack. An object of that name may have others, which stay."""
+    async def put_pack(
+        self, pack: str, data: bytes, good: Spans, on_lack: Callable[[str], None] = lambda _: None
+    ) -> None:
+        """Add the `good` frames of a backup's pack. `on_lack` comes first, since a write that fails may land.
+
+        In the install's first folder, an object of that name may have others, which stay.
+        """
         await self._enter_folder()
-        before = await self._read_object(key := key_of(pack), len(data))
+        try:
+            before = await self._read_object(key := key_of(pack), len(data))
+        except UnavailableError:  # A power cut may have left only its name.
+            if self._path == self._install:
+                raise
+            before = b""
         after = bytearray(before.ljust(len(data), b"\0"))
         for start, end in good:
             after[start:end] = data[start:end]
         if after != before:
+            on_lack(pack)
             await self._write(key, bytes(after))
 
     async def get(self, ref: Ref) -> bytes:

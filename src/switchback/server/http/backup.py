@@ -14,7 +14,7 @@ from switchback.log.chain import HEADS
 from switchback.log.retention import RETENTION
 from switchback.metadata.audit_trail import ACTS
 from switchback.metadata.store import MetaStore
-from switchback.metadata.transaction import Transaction
+from switchback.metadata.transaction import Transaction, checked
 from switchback.schedule.versions import decode_history
 from switchback.segments import pack as packs
 from switchback.segments.replicated.https import ROOT
@@ -97,7 +97,10 @@ def routes(catalog: Catalog, meta: MetaStore, store: SegmentStore, install: str)
                     task.cancel()
 
     async def metadata(request: web.Request) -> web.Response:
-        asked = decode(_transactions, await request.read(), "transaction")
+        try:
+            asked = checked(*decode(_transactions, await request.read(), "transaction"))
+        except (FormatError, ValueError, web.RequestPayloadError) as error:
+            raise InputError(f"The request's body is not valid: {error}") from error
         outcome = await meta.transact(expect=asked.expect, put=asked.put, read=asked.read)
         return web.Response(body=msgspec.msgpack.encode(outcome))
 
