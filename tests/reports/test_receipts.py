@@ -10,8 +10,8 @@ from switchback.ledger.roster import Roster, RosterEntry
 from switchback.schedule.changes import create, end_by_restore, halt
 from switchback.server.catalog.restore_state import Restoration
 from switchback.server.results.exposure import exposures
-from switchback.server.results.halted import of_ends, of_lost_experiments
-from switchback.server.results.reach import Reach, Replaced, Unconfirmed, Unheard, unheard_in
+from switchback.server.results.halted import of_ends, of_halts, of_lost_experiments
+from switchback.server.results.reach import Owing, Reach, Replaced, Unconfirmed, Unheard, unheard_in
 from switchback.wire.node_report import NodeReport
 from tests.schedule.world import experiment
 
@@ -111,3 +111,16 @@ def test_a_restore_warns_of_experiments_that_are_newer_than_its_backup(backup, a
         (True, ["newer"]),
         (False, []),
     ][:count]
+
+
+@pytest.mark.parametrize("of", ["e", "other"])
+def test_a_cluster_that_an_edit_added_after_the_backup_is_named_by_its_own_word(of):
+    planned = replace(halted_now().experiment, control={"policy": "lru"}, treatment={"policy": "lfu"})
+    restored = end_by_restore(create({}, planned, NOW - 500 * S, "", "")[0], {"a": 0}, NOW)
+    now = Interval(*[NOW + 1000 * S] * 2)
+    catalog = SimpleNamespace(histories={"e": restored}, now=lambda: now, known_now=lambda: now, clusters=set)
+    cache = Owing("cache-1", ["policy"], False, "", served={"policy": of})
+    reach = Reach("added", [cache], [], 0, [], [Unconfirmed("web-1", of, 0, True, "")])
+    report = SimpleNamespace(reaches=[reach], server=SimpleNamespace(works=True, shards=[]), next_shards=[])
+    said = "".join(each.text for each in of_halts(catalog, [report]))
+    assert [f"{name} of added" in said for name in ("cache-1", "web-1")] == [of == "e"] * 2

@@ -36,6 +36,11 @@ class Restoration(msgspec.Struct, frozen=True, kw_only=True):
         return f"restored-{self.at_us}" if self.apart else ""
 
     @property
+    def opening(self) -> int:
+        """For grants. An experiment that began before it came from a backup, so that of `init` is no date."""
+        return self.at_us if self.backup else -self.revisions_before
+
+    @property
     def is_restored(self) -> bool:
         return self.done and bool(self.backup)
 

@@ -139,7 +139,7 @@ class Shard:
                 uncounted_from_us(state, hello.node, hello.stream),
                 redial_us=redial_us,
                 away_from_us=away_from_us(state, hello.stream),
-                opening=self._catalog.restoration.revisions_before,
+                opening=self._catalog.restoration.opening,
                 caller_keys=self._catalog.access.caller_keys(self.cluster)
                 if hello.role in ("app", "cache")
                 else (),

@@ -37,7 +37,7 @@ def exposures(
         text = f"No working owner answered for {cluster}, so nothing is known of its nodes and agents."
         yield Exposure("cluster", cluster, cluster, text, pending=True)
     for reach in sorted(reaches, key=lambda each: each.cluster):
-        if (cluster := reach.cluster) not in clusters:
+        if (cluster := reach.cluster) not in clusters and not joined_after_backup(history, reach):
             continue
         taken = {
             (name, each.name) for each in running if cluster in each.weights for name in each.driven_settings
@@ -64,6 +64,13 @@ def exposures(
         yield from filter(None, (_of_unheard(history, *each, now_us) for each in unheard.items()))
 
 
+def joined_after_backup(history: History, reach: Reach) -> bool:
+    """A restore forgets an edit that added a cluster. Its agents and callbacks still name the experiment."""
+    named = {each.experiment for each in reach.unconfirmed}
+    named.update(name for each in reach.owing for name in each.served.values())
+    return history.loss is not None and history.name in named
+
+
 def _of_unheard(history: History, cluster: str, shards: list[Unheard | None], now_us: int) -> Exposure | None:
     """A shard has None until its owner knows of the halt, or if that reads no receipts."""
     assert history.halted_us is not None and history.leases_end_us is not None
@@ -74,7 +81,8 @@ def _of_unheard(history: History, cluster: str, shards: list[Unheard | None], no
         pending = False
         text = (
             f"The restore lost the record of which nodes of {cluster} have a grant. One that has not reached "
-            f"these servers follows the schedule until {until} at most."
+            f"these servers follows the schedule until {until} at most. An edit after the backup may have "
+            "made that later, or added other clusters."
         )
     elif len(known) < len(shards):
         text = f"The server that owns {cluster} has not confirmed the halt. Its nodes stop by {until}."

@@ -11,7 +11,7 @@ from switchback.schedule.durations import format_instant
 from switchback.schedule.rules import LEASE_RANGE_US
 from switchback.schedule.versions import History
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.results.exposure import HEARD_WITHIN_US, exposures
+from switchback.server.results.exposure import HEARD_WITHIN_US, exposures, joined_after_backup
 from switchback.server.results.owners import SelfReport, served_clusters
 from switchback.server.results.reach import is_leased
 
@@ -37,12 +37,12 @@ def of_halts(catalog: Catalog, reports: Sequence[SelfReport]) -> Iterator[Concer
     """For each halted experiment, what `halt` would say now, if that is anything."""
     if (now := catalog.now()) is None:
         return
-    owing = {
-        r.cluster for report in reports for r in report.reaches if r.owing or r.replaced or r.unconfirmed
-    }
+    reaches = [r for report in reports for r in report.reaches if r.owing or r.replaced or r.unconfirmed]
+    owing = {each.cluster for each in reaches}
     for name, history in catalog.histories.items():
         leased = is_leased(history, now.middle_us)
-        if history.halted_us is None or not (leased or owing & history.clusters()):
+        has_more = history.loss and any(joined_after_backup(history, each) for each in reaches)
+        if history.halted_us is None or not (leased or has_more or owing & history.clusters()):
             continue
         if now.middle_us >= history.halted_us + _HANDED_OVER_US and _has_successor(catalog, history):
             continue
@@ -79,8 +79,8 @@ def of_lost_experiments(catalog: Catalog, reports: Sequence[SelfReport]) -> Iter
         yield Concern(
             "cache",
             f"A backup was restored at {format_instant(at_us // SECOND_US * SECOND_US)}. If an experiment "
-            "was created after that backup, a node that has not reconnected may run its treatment for one "
-            "lease more.",
+            "was created or edited after that backup, a node that has not reconnected may run its treatment "
+            "for one lease more.",
         )
 
 
