@@ -97,3 +97,17 @@ def test_it_gives_up_and_names_the_cause(monkeypatch, fault, cause):
             await asyncio.wait_for(copies.await_copies(bundle, install.peers(), [], print), 1000)
 
     run()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="It needs every server's answer at one moment.")
+def test_it_ends_though_starved_servers_never_all_know_at_once(monkeypatch):
+    @simulated
+    async def run():
+        install = Install("abc")
+        await install.put("a")
+        bundle, rounds = reach(install, lambda: rounds.append(None) or Policy(), monkeypatch), []
+        for turn, name in enumerate("abc"):
+            install[name].local._lost_bytes = lambda turn=turn: None if len(rounds) % 3 == turn else 0
+        await asyncio.wait_for(copies.await_copies(bundle, install.peers(), [], print), 200)
+
+    run()
