@@ -84,6 +84,19 @@ def test_an_install_whose_data_is_gone_does_not_start_empty(install, cli, server
     install.up()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only SQLite notes its revision.")
+def test_three_servers_do_not_start_from_older_copies_of_all_their_folders(three_servers, cli, tmp_path):
+    three_servers.down()
+    subprocess.run(["cp", "-a", "--sparse=always", three_servers.folder / "data", tmp_path], check=True)
+    three_servers.up()
+    cli("credentials", "issue", "halt", "--label", "pager", "--out", tmp_path / "pager.toml")
+    three_servers.down()
+    shutil.rmtree(three_servers.folder / "data")
+    shutil.move(tmp_path / "data", three_servers.folder)
+    if "is an older copy" not in cli("up", three_servers.folder, check=False).stderr:
+        pytest.fail("The older copies are served.")
+
+
 @pytest.mark.parametrize("evidence", ["note", "packs"])
 def test_a_server_whose_metadata_was_emptied_does_not_start_afresh(one_server, cli, evidence):
     note, folder = one_server.bundle("s1").had_data_file, one_server.data("s1") / "server"
