@@ -160,12 +160,6 @@ def test_values_that_are_infinite_from_the_first_moment_suspend(rows):
     assert suspension(Metric("lower", halt_above=50), timeouts(0, 0.6), before=before)[1].infinite
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a minute's total does not show its strays")
-def test_harm_in_the_first_block_is_suspended_though_the_only_minute_before_has_a_stray():
-    before = [Minute(6000, {"x": Total(6000, [120_000.5, 1e8])})]
-    assert suspension(Metric("lower"), level(20, 1000), before=before)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the watch waits for control's own block")
 def test_harm_in_a_first_block_of_two_minutes_is_suspended_though_nothing_usual_is_known():
     assert suspension(Metric("lower"), level(20, 1000), before=[])

@@ -80,6 +80,68 @@ async def test_reports_from_just_before_the_start_spare_a_run_its_two_minutes(mo
     assert not suspensions(rig)
 
 
+async def after_minutes(monkeypatch, totals, times, moves_at_s=None, arrive_at_s=-60):
+    """`totals` are of 6,000 requests each, the latest first. Control's mean is 20.55."""
+
+    async def read_before(watched, _, now_us):
+        before = Before(1, watched.suspender.signals, T0, now_us)
+        for age, total in enumerate(totals if now_us >= T0 + arrive_at_s * S else (), 1):
+            before.add(0, T0 // (60 * S) - age, {"m": (6000, total)})
+        return before
+
+    monkeypatch.setattr(Watched, "_read_before", read_before)
+    rig = await new_nodes(lambda _, treated: {"m": (100, 20.55 * (times if treated else 1))})
+    if moves_at_s:
+        await rig.run_until(moves_at_s)
+        rig.move_watch()
+    await rig.run_until(270)
+    return rig
+
+
+MINUTE = 123_300.5
+
+
+@pytest.mark.parametrize("times", [3, 50])
+@pytest.mark.parametrize("stray", [2e7, 1e99])
+@pytest.mark.parametrize(
+    "changes", [{}, {"moves_at_s": 60}, {"moves_at_s": 120}, {"arrive_at_s": 10}], ids=str
+)
+async def test_harm_in_the_first_block_is_suspended_though_the_only_minute_before_has_a_stray(
+    monkeypatch, times, stray, changes
+):
+    rig = await after_minutes(monkeypatch, [MINUTE + stray], times, **changes)
+    assert [one.trip.lacks for one in suspensions(rig)] == ["usual", ""]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a minute's total does not show its strays")
+async def test_harm_in_the_first_block_is_suspended_though_a_stray_made_the_minute_before_as_bad(monkeypatch):
+    assert suspensions(await after_minutes(monkeypatch, [50 * MINUTE], 50))
+
+
+@pytest.mark.parametrize(("total", "times"), [(MINUTE + 1e8, 1), (MINUTE, 0.2)], ids=["stray", "gain"])
+async def test_a_harmless_treatment_that_belies_the_only_minute_before_gives_control_two_minutes(
+    monkeypatch, total, times
+):
+    rig = await after_minutes(monkeypatch, [total], times)
+    await rig.run_until(900)
+    assert spans_s(rig) == [("usual", 75, 195)] and not rig.catalog.history("x").suspicion()
+
+
+@pytest.mark.parametrize(
+    ("totals", "times"),
+    [
+        ([MINUTE], 0.6),
+        ([MINUTE], 1.8),
+        ([MINUTE] * 3, 0.2),
+        ([1e8, *[MINUTE] * 3], 0.2),
+        ([MINUTE] * 17, 0.2),
+    ],
+    ids=["better", "worse", "three-minutes", "three-and-a-stray", "many-minutes"],
+)
+async def test_control_is_not_run_early_where_the_time_before_is_borne_out(monkeypatch, totals, times):
+    assert not suspensions(await after_minutes(monkeypatch, totals, times))
+
+
 async def with_a_guardrail(has_values, metric=PLAIN, **changes):
     def serve(second, _, treated):
         return {"m": (100, 20.5), "guard": (100, 0.01 if has_values(second, "x" in treated) else None)}

@@ -66,6 +66,8 @@ class Bars:
         """By signal: its bar stands half as far out, since harm may creep back. A limit stays."""
         self.only_treated = np.broadcast_to(~self.traffic, shape).copy()
         """Neither control nor the time before has shown these, so all that is learned may be harm."""
+        self.may_be_a_stray = np.zeros(shape, bool)
+        """What was recalled from before the start."""
         self._treated_level = np.full(shape, np.nan)
         """What was usual when control first ran, if only treatment had shown it."""
         self._held_s = np.full(shape, np.nan)
@@ -86,6 +88,11 @@ class Bars:
     def measured(self) -> Flags:
         """Enough to know a level."""
         return np.asarray(self._sums[2] >= LEAST_MEASUREMENTS)
+
+    @property
+    def unchecked(self) -> Flags:
+        """One value may have made it usual, and control has yet to show otherwise."""
+        return np.asarray(self.may_be_a_stray & (self._untreated_s == 0) & ~self.traffic & ~self._signed)
 
     @property
     def lump(self) -> Floats:
@@ -124,6 +131,7 @@ class Bars:
         known = cells.moved(old._sums[1] * ~old.only_treated, 0) > 0
         self._sums[:, known] = cells.moved(old._sums, 0)[:, known]
         self.only_treated &= ~known
+        self.may_be_a_stray &= ~known
         self._no_shares.assume_common(~cells.moved(old.is_share, True))
         self._negative.assume_common(cells.moved(old._signed, False))
         self._lumps.assume(cells.moved(old._lumps.size, 0))

@@ -48,10 +48,7 @@ class Before:
 
     def typical(self) -> Floats:
         """By part, cluster and signal. A limit needs nothing usual."""
-        worse, bursts = self._odd(self._hour)
-        odd = np.logical_or(*self._odd(self._latest)) | worse[..., :LATEST_MINUTES]
-        latest, hour = (self._latest * ~odd).sum(axis=3), (self._hour * ~(worse | bursts)).sum(axis=3)
-        found = np.where(latest[2] >= LEAST_MEASUREMENTS, latest, hour)
+        found = self._typical_minutes().sum(axis=3)
         for column, signal in enumerate(self._signals):
             if signal.is_traffic:
                 found[0, :, column], found[1:, :, column] = self._traffic(column)
@@ -62,6 +59,13 @@ class Before:
         """The last two minutes, where only the earlier ones say that they were an incident."""
         worse = self._odd(self._hour)[0][..., :2] & ~self._odd(self._latest)[0][..., :2]
         return np.asarray((self._latest[..., :2] * worse).sum(axis=3))
+
+    def may_be_a_stray(self) -> Flags:
+        """By cluster and signal: one minute has most of the typical total, and so might one value in it."""
+        minutes = self._typical_minutes()
+        total, divisor, _ = minutes.sum(axis=3)
+        is_share = (total % 1 == 0) & (total <= divisor)
+        return np.asarray((2 * minutes[0].max(axis=2) > total) & ~is_share & self._reporting()[:, None])
 
     def broke_limit(self) -> Flags:
         """By cluster and signal: in the start's own minute, or the one before."""
@@ -74,6 +78,15 @@ class Before:
         heard = (self._requests > 0) & self._reporting().repeat(len(self._counts))[:, None]
         minutes = np.where(heard & np.roll(heard, -1, axis=1), self._requests / 60, np.nan)
         return np.asarray(minutes.reshape(len(minutes), KEPT_BINS, _MINUTES_A_BIN).mean(axis=2))
+
+    def _typical_minutes(self) -> Floats:
+        """The latest that are not odd, or the whole hour's if those have too few measurements."""
+        worse, bursts = self._odd(self._hour)
+        odd = np.logical_or(*self._odd(self._latest)) | worse[..., :LATEST_MINUTES]
+        latest = np.zeros_like(self._hour)
+        latest[..., :LATEST_MINUTES] = self._latest * ~odd
+        enough = latest[2].sum(axis=2, keepdims=True) >= LEAST_MEASUREMENTS
+        return np.where(enough, latest, self._hour * ~(worse | bursts))
 
     def _traffic(self, column: int) -> tuple[Floats, Floats]:
         """Requests and seconds. Nodes that began in the minute before the start's had only part of it."""

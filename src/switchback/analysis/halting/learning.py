@@ -1,7 +1,8 @@
 """Control runs for a moment where only treatment has shown a metric.
 
 Fifty times the latency and a service that was always that slow send the same numbers. Only control can tell
-them apart, and its first block may be an hour away.
+them apart, and its first block may be an hour away. So it is with one stray value before the start, and a
+treatment that is far better than control.
 """
 
 from collections.abc import Sequence
@@ -31,7 +32,7 @@ def to_learn_what_is_usual(
 
     It leaves a limit the time to show that it was broken from the start.
     """
-    unknown, until_us = monitor.bars.only_treated & monitor.bars.measured, now_us + LEARNING_US
+    unknown, until_us = monitor.needs_control, now_us + LEARNING_US
     if not unknown.any() or until_us >= exposure.version.experiment.end_us:
         return None
     due = exposure.treated & (now_us >= exposure.flipped_us + PLAIN_WITHIN_US) & ~monitor.bad.any(axis=1)

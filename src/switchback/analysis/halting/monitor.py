@@ -137,6 +137,13 @@ class Monitor:
         )
 
     @property
+    def needs_control(self) -> Flags:
+        """To know what is usual. Only treatment has shown it, or treatment belies what may be a stray."""
+        bars = self.bars
+        belied = bars.unchecked & bars.is_worse(bars.usual, over(*self._while_treated), FACTOR)
+        return np.asarray((bars.only_treated | belied) & bars.measured)
+
+    @property
     def _may_be_absent(self) -> Flags:
         return np.asarray(self._looked_s < self._absent_untreated_s + SPELLS_S)
 
@@ -200,6 +207,7 @@ class Monitor:
     def recall_before(self, before: Before) -> None:
         self.recall(before.typical(), before.is_fresh)
         self.bars.doubt(before.overruled())
+        self.bars.may_be_a_stray = before.may_be_a_stray()
         if self.bars.traffic.any():
             self.traffic.recall_bins(before.bins())
 

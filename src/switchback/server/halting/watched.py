@@ -94,6 +94,7 @@ class Watched:
         age_us = now_us - self.recent.version.experiment.start_us
         if BLUR_US <= age_us < FIRST_MINUTES_US and not self.knows_start:
             before, bars = await self._read_before(reader, now_us), self.suspender.monitor.bars
+            bars.may_be_a_stray |= before.may_be_a_stray() & bars.only_treated
             bars.recall(before.typical() * bars.only_treated)
             self.suspender.broken_before, self.knows_start = before.broke_limit(), True
 
