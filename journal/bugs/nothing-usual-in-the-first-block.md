@@ -15,7 +15,15 @@ block. The time before the start is read again after 15 s, so nodes that are a f
 
 **Cost.** A sound run that begins so shows one suspension, and can lose its first pair. Four tests of such runs now expect it.
 
-**What is left.** If the only minute before the start holds a huge stray value, its level is believed. A minute's total cannot show that, and to doubt every single minute would
-suspend everybody who follows the manual. Storing squares by the minute would mend it.
+**What is left.** A first block of under 195 s runs to its end, since the schedule brings control as soon. We took that exception out, and counted the seconds of fiftyfold latency until the halt:
 
-**Tests.** `tests/halting/test_cannot_judge.py`. `test_harm_in_the_first_block_is_suspended_though_the_only_minute_before_has_a_stray` is expected to fail.
+| Block | As it is | Without the exception |
+|---|---|---|
+| 80 s | 180 | 170 |
+| 120 s | 225 | 180 |
+| 180 s | 285 | 180 |
+
+Each sound run that began so then had a suspension, which at 80 s reached into its second pair, and three tests of sound runs failed. That was not worth under two minutes of harm, so it was undone.
+[A stray value before the start](stray-before-the-start.md) has its own page.
+
+**Tests.** `tests/halting/test_cannot_judge.py`. `test_harm_in_a_first_block_of_two_minutes_is_suspended_though_nothing_usual_is_known` is expected to fail.
