@@ -372,6 +372,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cluster that had stopped could go unnamed](stopped-cluster-went-unnamed.md)
 - [SeaweedFS acknowledged objects that it had not synced](store-acknowledges-without-a-sync.md)
 - [Thirteen times the failures shipped as a success rate](success-rate-hid-failures.md)
+- [With a Prometheus summary, hanging the slowest requests shipped as a gain](summary-excused-lost-slow-requests.md)
 - [A summed gauge skipped the time in which it had no series](summed-gauge-skips-its-time-at-zero.md)
 - [A suspended node's requests lost their stamps](suspended-grant-ran-out-of-blocks.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](suspended-time-diluted-harm.md)
