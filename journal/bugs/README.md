@@ -23,6 +23,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A bad bit in the only server's metadata had published blocks sealed again, empty](bad-bit-in-metadata-seals-again.md)
 - [One bad file could stop the only server's writes](bad-file-stops-writes.md)
 - [One pack that could not be written stopped the repair of all others](bad-pack-starves-repair.md)
+- [A bad sector in one etcd database is taken for another history (open)](bad-sector-is-taken-for-another-history.md)
 - [The baggage of a caller that has reached no server is ignored (open)](baggage-before-a-first-grant.md)
 - [One slow moment on control made an incident usual again](blip-made-an-incident-usual.md)
 - [A block that sealed before its agent had started passed for treatment](block-seals-before-its-agent.md)
@@ -35,6 +36,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A change that is undone between two `--read`s goes unseen](change-undone-between-two-reads.md)
 - [The chart's lone server served a snapshot of its volume](chart-s-lone-server-serves-an-older-volume.md)
 - [Two faults of children that are forked on treatment](children-forked-on-treatment.md)
+- [A named client that is killed with its agent is no death (open)](client-killed-with-its-agent.md)
 - [`clock --accept` ran a finished experiment again](clock-accept-reruns-finished-experiment.md)
 - [Fleet time jumped while blocks still waited for a node that was cut off](clock-jump-excludes-backlog.md)
 - [After a clock was set back, new blocks counted as expired](clock-set-back-expires-new-blocks.md)
@@ -79,6 +81,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Removing a guardrail or a cluster turned harmful into Ship it](edit-cleared-harm.md)
 - [`remove` blamed a sound server during an election](election-blames-a-sound-server.md)
 - [Nodes ignored the grants of an install that started again empty](emptied-install-cannot-grant.md)
+- [A majority of etcd's members can return with empty disks, and nobody is told (open)](emptied-majority-rejoins-in-silence.md)
 - [An emptied metadata file started a new install](empty-metadata-starts-afresh.md)
 - [A run that ended while suspended was advised to run again](ended-while-suspended.md)
 - [`on_flip` could not restore control at SIGTERM, or at an ordinary exit](ending-cannot-run-on-flip.md)
@@ -96,6 +99,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An `on_flip` that always failed got a verdict](failing-on-flip-gets-a-verdict.md)
 - [`status` reported a false loss after a restart](false-loss-after-a-restart.md)
 - [Seven cases in existing metrics have the same bytes as their opposites](faults-that-look-healthy.md)
+- [Behind `/federate`, a crash that missed a scrape was no death](federated-crash-misses-a-scrape.md)
 - [Behind `/federate`, a gauge's mean was a sum](federated-mean-was-a-sum.md)
 - [Too few events gave intervals of almost no width](few-events-had-no-error.md)
 - [Three ways in which the first line misled](first-line-misled.md)
@@ -130,6 +134,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After a restore, `halt` exited with 0 while the fleet ran treatment](halt-after-a-restore.md)
 - [A confirmed halt was named again while its successor changed the same setting](halt-blamed-for-its-successor.md)
 - [`halt` forgets a server, or waits for a hung `--read`](halt-forgets-a-target.md)
+- [After a restore, `halt` passed over a cluster that a lost edit had added](halt-misses-a-cluster-added-after-the-backup.md)
 - [`halt` exited with 0 over a cache on treatment](halt-over-a-cache-on-treatment.md)
 - [`halt` through a server of 0.4.0 overlooked a killed driver](halt-through-an-old-server.md)
 - [`halt` passed over a setting that no agent had handed to a successor](halt-trusted-a-successor.md)
@@ -168,12 +173,14 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An incident before the start, or the harm itself, was taken for usual](incident-before-the-start-was-usual.md)
 - [An incident on control gave later harm cover](incident-covered-later-harm.md)
 - [An increase that began in a suspension was confirmed once that had lifted](increase-across-a-suspension.md)
+- [A wall clock that was ahead at `init` made later experiments seem restored](init-dates-its-opening-by-one-wall-clock.md)
 - [An interrupted backup hid that a pack was missing](interrupted-mending-hides-holes.md)
 - [An interrupted `remove` could not be run again](interrupted-remove.md)
 - [An interrupted restore of a split cluster could not be run again](interrupted-restore-of-split-cluster.md)
 - [An interrupted rotation skipped a step](interrupted-rotate-skips-a-step.md)
 - [An undecided run's interval ignored blocks that treatment silenced](interval-ignored-silenced-blocks.md)
 - [A long job voided blocks that it could not have biased](job-lengthened-a-doubt.md)
+- [After a jump ahead, `halt` exited with 0 over a cut-off node on treatment](jump-ahead-ends-a-halt-s-warning.md)
 - [An edit of `keep_raw` hid the blocks that were kept](keep-raw-edit-hides-blocks.md)
 - [A new install never started if it was killed in its first second](kill-at-the-first-founding.md)
 - [A driver that was killed just before a flag experiment voided it for good](killed-driver-voids-a-flag.md)
@@ -206,6 +213,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Reads failed until a restore if every copy of a summary was lost](lost-summaries.md)
 - [A lost cache excludes its cluster, though its forks sent tokens](lost-token-cache-excludes.md)
 - [A mean that is nearly always 0 suspended sound runs](lumps-suspended-sound-runs.md)
+- [A malformed transaction was answered with 500](malformed-transaction-is-a-server-error.md)
 - [Many long cluster names crashed every server for good](many-clusters-crash-the-assigner.md)
 - [Credentials within the limits crashed the workers for good](many-credentials-kill-the-workers.md)
 - [`mark --gone` shut out a healthy node](mark-gone-shuts-out-a-healthy-node.md)
@@ -229,6 +237,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Open: an old folder outranks a successor that followed within a second](old-folder-outranks-a-word-within-a-second.md)
 - [An old `--read` value was taken for a finished change](old-reading-taken-for-a-finished-change.md)
 - [An old server's write drops a halt's verdict (open)](old-server-drops-a-halt-s-verdict.md)
+- [Three servers start from older copies of all their data folders (open)](older-folders-of-every-server.md)
 - [An older copy of the metadata was served as current](older-metadata-served.md)
 - [Older seals drowned requests that hung until a flip](older-seals-drowned-hung-requests.md)
 - [A callback that needed one of the loop's tasks left treatment on at exit](on-flip-needs-a-cancelled-task.md)
@@ -264,8 +273,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`plan --prometheus` said that a native histogram is no histogram](plan-denies-a-native-histogram.md)
 - [`plan` took a length that its file's times rule out](plan-ignored-a-file-s-times.md)
 - [plan misread its history](plan-misread-its-history.md)
+- [plan overstated its power on short history, and beside empty blocks (open)](plan-overstated-its-power.md)
 - [plan promised 80% power for a quantile, or from hourly history, and gave far less](plan-promised-too-much.md)
 - [plan ran for minutes on a pilot with blocks of a second](plan-ran-for-minutes.md)
+- [A power cut in the S3 store took the objects of a finished restore](power-cut-takes-a-restore-s-objects.md)
 - [Workers that became another user had no spool](preloaded-workers-have-no-spool.md)
 - [`up` could take a port from another install's starting server](probe-takes-a-starting-servers-port.md)
 - [A process at two ports counted twice if its page had no CPU time](process-at-two-ports-counted-twice.md)
@@ -278,6 +289,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server that rebooted beside a paused keeper set the whole fleet's time back](reboot-beside-a-paused-keeper.md)
 - [Rows that are evaluated at one agent and recorded at another count as lacking the arm](record-at-another-agent-is-unasked.md)
 - [`recover` claimed a quorum that never came](recover-claims-a-quorum.md)
+- [`recover` gives up the only fresh disk because it is full (open)](recover-gives-up-a-full-disk.md)
 - [A refused connection was taken for a cache that serves nothing](refusal-taken-for-a-stopped-cache.md)
 - [A refused halt ended an experiment that was made later](refused-halt-ends-a-later-experiment.md)
 - [A release at the hour when holds flip gave verdicts on no effect](releases-at-the-hour-of-a-flip.md)
@@ -314,6 +326,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A restore onto servers of 0.4.0 succeeded, and no cluster could work](restore-onto-old-servers.md)
 - [A restore left treatment on a cache whose agent the backup did not know](restore-overlooks-an-absent-agent-s-cache.md)
 - [A restore overwrote sound objects with its backup's holes](restore-overwrites-sound-objects.md)
+- [`restore` refuses a backup that was made while fleet time was ahead (open)](restore-refuses-a-backup-that-is-ahead.md)
 - [An install that had waited an hour refused its restore](restore-refuses-install-that-waited.md)
 - [A server that was made for a restore took no halt without a quorum](restore-server-waits-before-listening.md)
 - [Raw rows were deleted long after retention was turned off](retention-off-still-deletes.md)
@@ -336,6 +349,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After fleet time went back a second time, sealed blocks could not be audited or exported](second-jump-back-hides-blocks.md)
 - [A series named in seconds was read as milliseconds](seconds-in-a-name-read-as-ms.md)
 - [An agent's token crossed networks in clear, a shared authority opened etcd, and backups held webhooks](secrets-were-exposed.md)
+- [Under Hypercorn, a stream that raised was recorded as a success (open)](server-s-close-hid-an-error.md)
 - [A server that could not reach S3 was given shards, and kept them](server-without-s3-keeps-shards.md)
 - [After a clock was set back, caches and sources stayed in the future](set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](shared-driver-exits-in-a-cut.md)
@@ -370,7 +384,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Fleet time was steered while blocks waited, and part of a late backlog was excluded](steering-excludes-a-backlog.md)
 - [A cluster that had stopped could go unnamed](stopped-cluster-went-unnamed.md)
 - [SeaweedFS acknowledged objects that it had not synced](store-acknowledges-without-a-sync.md)
+- [A stray value and an early restart can delay a suspension (open)](stray-and-early-restart.md)
+- [One stray value before the start hid harm in the first block](stray-before-the-start.md)
 - [Thirteen times the failures shipped as a success rate](success-rate-hid-failures.md)
+- [With a Prometheus summary, hanging the slowest requests shipped as a gain (open)](summary-excused-lost-slow-requests.md)
 - [A summed gauge skipped the time in which it had no series](summed-gauge-skips-its-time-at-zero.md)
 - [A suspended node's requests lost their stamps](suspended-grant-ran-out-of-blocks.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](suspended-time-diluted-harm.md)
@@ -400,8 +417,11 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [For a second after an address moved, the server before was vouched for](vouched-over-an-old-connection.md)
 - [An agent vouched for treatment while its own control was spreading](vouched-while-control-spread.md)
 - [`wait` and the chart's hook called it safe to lose a server when it was not](wait-calls-a-frail-install-whole.md)
+- [`wait` calls an emptied install whole once the first admin token is rotated (open)](wait-calls-an-emptied-install-whole.md)
+- [`wait` ends the replacement of a zone too soon (open)](wait-ends-a-zone-s-replacement-too-soon.md)
 - [`wait` and `remove` hung when a pack expired before its repair](wait-hangs-when-packs-expire.md)
 - [`wait` overlooked packs that had been put back](wait-overlooks-packs-put-back.md)
+- [`wait` timed out on servers that were starved of CPU (open)](wait-starves-on-busy-servers.md)
 - [What a ratio's upper series counted in the washout was included in the kept window](washout-leaks-into-ratio.md)
 - [A watch that keeps restarting lifts no suspension, and found no harm](watch-keeps-restarting.md)
 - [A killed agent's watchdog fought the agent that stayed](watchdog-fights-the-next-agent.md)

@@ -1,0 +1,18 @@
+# A bad sector in one etcd database is taken for another history (open)
+
+**The fix below [is not shipped](../fixes-that-wait.md).**
+
+**Found by** a model tester of the core.
+
+**How it showed.** The pages that held the key `restore` were zeroed on one of three stopped servers. None started, and `wait` and `recover` said that the disks held different histories.
+
+**Cause.** The fix that tells histories apart by their opening searched the database's bytes. It took `catalog` with no `restore` for an install from before there was `init`.
+Damage looks the same.
+
+**Fix.** The key counts as absent only if the whole tree of keys can be read (`deploy/etcd/database.py`). Otherwise the opening is unknown, and the disk is treated like any damaged one.
+
+Treating every absence as unknown was not built, since a restore could then overwrite a history from before `init`.
+
+**What is left.** A flipped bit in the name of that key, in a database that has no checksums yet, still reads as an absence. That loses nothing, and the message gives the remedy.
+
+**Test.** `test_an_opening_in_a_lost_sector_is_not_one_from_before_init`.
