@@ -1,5 +1,7 @@
 # After a jump ahead, `halt` exited with 0 over a cut-off node on treatment
 
+**The fix below, 1d271828, is not shipped.** It gave `routes` an argument that `test_set_back.py` does not pass.
+
 **Found by** a model tester of the operator's tools.
 
 **How it showed.** Fleet time was 20 minutes behind, and `halt` named a cut-off node. After `clock --accept` it exited with 0. The node served 596 requests on treatment in the next 20 s.

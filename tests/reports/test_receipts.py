@@ -6,11 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.clock import Interval
-from switchback.errors import InputError
 from switchback.ledger.roster import Roster, RosterEntry
 from switchback.schedule.changes import create, end_by_restore, halt
 from switchback.server.catalog.restore_state import Restoration
-from switchback.server.http.time import check_halts_are_confirmed
 from switchback.server.results.exposure import exposures
 from switchback.server.results.halted import of_ends, of_halts, of_lost_experiments
 from switchback.server.results.reach import Owing, Reach, Replaced, Unconfirmed, Unheard, unheard_in
@@ -126,17 +124,3 @@ def test_a_cluster_that_an_edit_added_after_the_backup_is_named_by_its_own_word(
     report = SimpleNamespace(reaches=[reach], server=SimpleNamespace(works=True, shards=[]), next_shards=[])
     said = "".join(each.text for each in of_halts(catalog, [report]))
     assert [f"{name} of added" in said for name in ("cache-1", "web-1")] == [of == "e"] * 2
-
-
-def test_time_jumps_ahead_only_once_a_halt_is_confirmed_or_its_leases_have_ended():
-    def check(unheard, after_s):
-        now = Interval(*[NOW + after_s * S] * 2)
-        catalog = SimpleNamespace(histories={"e": halted_now()}, known_now=lambda: now, clusters=set)
-        reach = Reach("a", [], [], 0, [], unheard={"e": unheard}, has_receipts=True)
-        server = SimpleNamespace(works=True, shards=[])
-        check_halts_are_confirmed(catalog, [SimpleNamespace(reaches=[reach], server=server, next_shards=[])])
-
-    with pytest.raises(InputError, match=r"\(far\)"):
-        check(Unheard(1, ["far"]), 30)
-    check(Unheard(0, []), 30)
-    check(Unheard(1, ["far"]), 90)

@@ -103,7 +103,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         routes = [
             *about.routes(core),
             *metrics.routes(core, meta, process.transport, segments.health, announcer.add_gauges),
-            *time.routes(core, owners.reports),
+            *time.routes(core),
             *pack_routes,
             *experiments.routes(
                 core.catalog, core.halts, halt_disk, forecaster, pass_on_halt, core.time.catch_up

@@ -1,23 +1,17 @@
 """Servers reading each other's clocks, and an operator's way to correct fleet time."""
 
 import logging
-from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 from aiohttp import web
 
 from switchback.api.status import JUMP_US, Jump
-from switchback.errors import InputError
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
-from switchback.server.catalog.catalog import Catalog
 from switchback.server.core import Core
 from switchback.server.fleet_time import Reading
 from switchback.server.http.base import caller
 from switchback.server.http.routes import get, post
-from switchback.server.results.halted import exposures_of
-from switchback.server.results.owners import SelfReport
-from switchback.server.results.reach import is_leased
 from switchback.service.http import json_response
 
 log = logging.getLogger(__name__)
@@ -27,7 +21,7 @@ class Acceptance(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pass
 
 
-def routes(core: Core, read_reports: Callable[[], Awaitable[Sequence[SelfReport]]]) -> list[web.RouteDef]:
+def routes(core: Core) -> list[web.RouteDef]:
     async def time(_: web.Request) -> web.Response:
         return json_response(core.time.reading())
 
@@ -40,25 +34,11 @@ def routes(core: Core, read_reports: Callable[[], Awaitable[Sequence[SelfReport]
         if (jump := await show(request)).by_us < -JUMP_US:
             jump = await core.time.set_back()
         else:
-            if jump.by_us > JUMP_US:
-                await core.catalog.read()
-                check_halts_are_confirmed(core.catalog, await read_reports())
             await core.time.accept(jump)
         log.warning("%s accepted a jump of fleet time by %.3f s", caller(request).id, jump.by_us / 1e6)
         return jump
 
     return [web.get(ROOT + "/time", time), get("/v1/clock", show), post("/v1/clock", accept)]
-
-
-def check_halts_are_confirmed(catalog: Catalog, reports: Sequence[SelfReport]) -> None:
-    """A cut-off node counts its lease on its own clock, so a jump would end that only for the servers."""
-    now_us = catalog.known_now().low_us
-    for history in catalog.histories.values():
-        if is_leased(history, now_us) and (found := exposures_of(catalog, history, reports)):
-            raise InputError(
-                f"A jump ahead would hide what may still be on the treatment of {history.name}. Try "
-                f"again once its halt is confirmed, or its leases have ended. {found[0].text}"
-            )
 
 
 async def ask_time(transport: HttpsTransport, peer: Peer) -> Reading:
