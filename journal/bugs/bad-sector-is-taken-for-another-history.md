@@ -1,6 +1,4 @@
-# A bad sector in one etcd database is taken for another history (open)
-
-**The fix below [is not shipped](../fixes-that-wait.md).**
+# A bad sector in one etcd database is taken for another history
 
 **Found by** a model tester of the core.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import shutil
 from functools import partial
 
@@ -242,3 +243,18 @@ def test_a_damaged_opening_is_no_other_opening(install):
     file = folder / "member/snap/db"
     file.write_bytes(file.read_bytes().replace(b"revisions_before\xcf\x00", b"revisions_before\xcf\x01"))
     assert read_landmarks(folder) is None
+
+
+@pytest.mark.parametrize("sector_bytes", [512, 4096])
+def test_an_opening_in_a_lost_sector_is_not_one_from_before_init(install, sector_bytes):
+    (history,) = founded_by_the_last_release(install, OPENED)
+    file = history["s1"] / "etcd/member/snap/db"
+    sound = file.read_bytes()
+    damaged = bytearray(sound)
+    for match in re.finditer(b"/restore\x10", sound):
+        at = match.start() - match.start() % sector_bytes
+        damaged[at : at + sector_bytes] = bytes(sector_bytes)
+    at = sound.rindex(f"{PREFIX}{CATALOG}\x10".encode())
+    free_page = sound[at : at + len(PREFIX + CATALOG) + 16].ljust(4096, b"\0")
+    file.write_bytes(damaged + free_page)
+    assert read_landmarks(history["s1"] / "etcd") is None

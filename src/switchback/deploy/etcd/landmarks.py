@@ -16,14 +16,12 @@ from pathlib import Path
 import msgspec
 
 from switchback.deploy.etcd.admin import RECOVERED
+from switchback.deploy.etcd.database import AFTER_KEY, is_legible
 from switchback.metadata.checksums import checksum
 from switchback.metadata.etcd import PREFIX
 from switchback.server.catalog.restore_state import CATALOG, RESTORE, Restoration
 
-_VARINT = rb"[\x80-\xff]{0,9}[\x00-\x7f]"
-_STORED = re.compile(
-    f"{PREFIX}({CATALOG}|{RESTORE})".encode() + rb"\x10%b\x18%b\x20%b\x2a(.)" % ((_VARINT,) * 3), re.DOTALL
-)
+_STORED = re.compile(f"{PREFIX}({CATALOG}|{RESTORE})".encode() + AFTER_KEY + rb"\x2a(.)", re.DOTALL)
 """In the database: a key, its two revisions, its version, and the length of a short value."""
 _RECOVERY = re.compile(RECOVERED.encode() + rb"([0-9a-f]{16})/\1")
 _LOGGED_OPENING = re.compile(rb"revisions_before\xcf(.{8})", re.DOTALL)
@@ -69,7 +67,7 @@ def _read(file: Path, _version: object) -> Landmarks | None:
     if not values[CATALOG]:
         return None
     if not values[RESTORE]:
-        return Landmarks(0, recovery)
+        return Landmarks(0, recovery) if is_legible(file) else None
     of_key = checksum(RESTORE, b"").of_key.to_bytes(4)  # A checksum's key ends with that of its value.
     sums = {int.from_bytes(value[4:8]) for value in values[RESTORE] if value.startswith(of_key)}
     sound = [value for value in values[RESTORE] if not sums or checksum(RESTORE, value).of_value in sums]
