@@ -1,6 +1,4 @@
-# `recover` gives up the only fresh disk because it is full (open)
-
-**The fix below [is not shipped](../fixes-that-wait.md).**
+# `recover` gives up the only fresh disk because it is full
 
 **Found by** a model tester of the operator's tools.
 

@@ -128,3 +128,18 @@ def test_a_vacant_seat_is_taken_only_in_place_of_an_excused_voter() -> None:
     del everyone["b"]
     assert obstacle("c", everyone, "abc", "abc", vacant="c")
     assert obstacle("c", everyone, "abc", "abc", excused="b", vacant="c") is None
+
+
+@pytest.mark.parametrize("excused", [None, "", "b"])
+def test_no_word_passes_over_the_only_fresh_log_while_its_server_answers(excused):
+    seen = {"a": Report(damaged=True, disk=Disk(1, COMMITTED))} | reports({"b": EMPTY, "c": OLD})
+    seen = {name: report for name, report in seen.items() if name != excused}
+    for name in seen:
+        assert "a, whose log is fresher" in (obstacle(name, seen, "abc", None, excused) or "")
+    assert obstacle("c", seen | reports({"a": EMPTY}), "abc", None, excused) is None
+
+
+def test_recover_passes_over_a_damaged_disk_that_has_nothing_more():
+    seen = {"a": Report(damaged=True, disk=Disk(1, COMMITTED))} | reports({"b": EMPTY, "c": COMMITTED})
+    assert "switchback recover" in obstacle("c", seen, "abc", None)
+    assert obstacle("c", seen, "abc", None, excused="") is None

@@ -9,7 +9,7 @@ import msgspec
 
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.etcd.admin import BARRIER
-from switchback.deploy.etcd.start_order import Report, is_new, mixed_histories
+from switchback.deploy.etcd.start_order import Report, failing_freshest, is_new, mixed_histories
 from switchback.deploy.remote import fetch, launcher_state
 from switchback.errors import InputError, UnavailableError
 
@@ -36,6 +36,8 @@ def recover(bundle: Bundle) -> list[str] | None:
         raise InputError(f"Recovery cannot choose: {mixed}.")
     if absent and is_new(reports):
         raise InputError(f"None of the servers that answer has etcd's data. Start {', '.join(absent)}.")
+    if failing := failing_freshest(reports, len(members)):
+        raise InputError(f"Recovery could lose writes: {failing}.")
     _excuse(tls, present, absent)
     deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
     while not committing(tls, present):

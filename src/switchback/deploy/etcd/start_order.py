@@ -121,6 +121,24 @@ def mixed_histories(reports: Mapping[str, Report]) -> str | None:
     )
 
 
+def failing_freshest(reports: Mapping[str, Report], member_count: int) -> str | None:
+    """What an operator must mend, if a commit may be only on disks from which etcd fails to start.
+
+    The fault may not be the disk's, or it may only be full. So `recover` does not give it up.
+    """
+    behind = left_behind(reports)
+    logs = {name: report for name, report in reports.items() if report.disk and name not in behind}
+    sound = [report.position for report in logs.values() if not report.damaged]
+    fresher = sorted(name for name, report in logs.items() if all(report.position > each for each in sound))
+    if not fresher or len(sound) > member_count // 2 or any(report.led for report in reports.values()):
+        return None
+    return (
+        f"etcd fails to start on {', '.join(fresher)}, whose log is fresher than the others. Mend the cause "
+        "that the server's log names, such as a full disk. To give up its newest writes instead, stop that "
+        "server, move only `etcd` out of its data folder, and start it"
+    )
+
+
 def _holders(histories: Mapping[str, int | None]) -> Collection[list[str]]:
     holders: dict[int, list[str]] = {}
     for name, history in sorted(histories.items()):
@@ -151,6 +169,7 @@ def obstacle(
             "this disk holds another history than the others, as after `recover` or a start without disks, "
             "and is left untouched. Stop this server, move its data folder's contents away and start it"
         )
+    failing = failing_freshest(reports, len(members))
     reports = {
         name: replace(report, disk=None, damaged=True, testimony=None) if name in behind else report
         for name, report in reports.items()
@@ -168,6 +187,8 @@ def obstacle(
                 f"empty, empty the data folder of each and delete the file {HAD_DATA} from its bundle"
             )
         return None if not excused else "none of the servers that answer has etcd's data"
+    if failing:
+        return failing
     damaged = sorted(name for name, report in reports.items() if report.damaged)
     usable = {name: report for name, report in reports.items() if not report.damaged}
     if damaged and excused is None and sum(bool(r.disk) for r in usable.values()) <= len(members) // 2:
