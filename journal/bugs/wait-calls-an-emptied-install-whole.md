@@ -1,6 +1,4 @@
-# `wait` calls an emptied install whole once the first admin token is rotated (open)
-
-**The fix below [is not shipped](../fixes-that-wait.md).**
+# `wait` calls an emptied install whole once the first admin token is rotated
 
 **Found by** a model tester of the operator's tools.
 

@@ -1,6 +1,4 @@
-# `wait` ends the replacement of a zone too soon (open)
-
-**The fix below [is not shipped](../fixes-that-wait.md).**
+# `wait` ends the replacement of a zone too soon
 
 **Found by** a model tester of the operator's tools.
 

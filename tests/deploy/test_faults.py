@@ -3,18 +3,25 @@
 import asyncio
 import json
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
+from click.testing import CliRunner
 
+from switchback.cli import maintain
 from switchback.deploy import faults, readiness, removal, spare
+from switchback.deploy.etcd import recovery
 from switchback.deploy.etcd.admin import Seat
+from switchback.deploy.etcd.start_order import Report
+from switchback.deploy.etcd.wal import Disk
 from switchback.deploy.install import Install
 from switchback.deploy.launcher import Launcher
 from switchback.deploy.machines import make_bundles, parse_server
-from switchback.errors import UnavailableError
+from switchback.errors import InputError, UnavailableError
 from switchback.metadata.store import Entry, Outcome
+from switchback.server.catalog.catalog import restoration_puts
+from switchback.server.catalog.restore_state import Restoration
 from switchback.server.placement.assignment import ASSIGNMENT, Assignment
 from switchback.server.placement.heartbeat import Member
 from verification.simulation.loop import simulated
@@ -32,6 +39,7 @@ class Servers:
         self.all = make_bundles(self.install, [parse_server(f"{n}={n}.invalid") for n in "abcd"]).servers
         self.down, self.full, self.voters = "", "", "abc"
         self.token = self.install.manifest().server_token
+        self.restoration = Restoration(done=True)
 
     def fetch(self, _, url, *__, token="", **___):
         if "/peer/" in url and token != self.token:
@@ -48,7 +56,9 @@ class Servers:
                 for s in self.all
             }
             entry = Entry(msgspec.msgpack.encode(Assignment(members=members)), 1)
-            return msgspec.msgpack.encode(Outcome(True, 1, {ASSIGNMENT: entry}))
+            puts = restoration_puts(self.restoration) if self.restoration else {}
+            entries = {key: Entry(value, 1) for key, value in puts.items()}
+            return msgspec.msgpack.encode(Outcome(True, 1, {ASSIGNMENT: entry} | entries))
         if f"probe?server={self.full}&" in url:
             raise UnavailableError("the disk is full")
         return b""
@@ -136,3 +146,45 @@ def test_a_server_with_no_seat_gives_up_any_that_is_made_for_it_and_deletes_only
         (tmp_path / name).mkdir()
     run()
     assert not seats and [folder.name for folder in tmp_path.glob("etcd*")] == ["etcd-backup"]
+
+
+def test_recover_refuses_to_leave_out_the_only_fresh_log(servers, monkeypatch):
+    seen = {"a": Report(), "b": Report(damaged=True, disk=Disk(2, (3, 9))), "c": Report(disk=Disk(3, (2, 5)))}
+    monkeypatch.setattr(recovery, "_reports", lambda *_: seen)
+    monkeypatch.setattr(recovery, "fetch", lambda _, url, *__: pytest.fail(f"it called {url}"))
+    with pytest.raises(InputError, match="b, whose log is fresher"):
+        recovery.recover(servers.install.bundle("a"))
+
+
+def said_by_wait(servers, monkeypatch, outdated=""):
+    def state(_, server):
+        fingerprint = "old" if server.name in outdated else servers.install.bundle(server.name).fingerprint()
+        return SimpleNamespace(has_etcd=server.etcd, zone=server.name, fingerprint=fingerprint)
+
+    monkeypatch.setattr(readiness, "launcher_state", state)
+    monkeypatch.setattr(readiness, "running_peers", lambda *_: [])
+    monkeypatch.setattr(readiness, "await_copies", AsyncMock(return_value=0))
+    monkeypatch.setattr(maintain, "Client", Mock(side_effect=InputError("The token is unknown.")))
+    done = CliRunner().invoke(maintain.wait, [str(servers.install.folder)], catch_exceptions=False)
+    return " ".join(done.stdout.split())
+
+
+@pytest.mark.parametrize(
+    "restoration, said",
+    [
+        (None, "This install is empty"),
+        (Restoration(), "This install is empty"),
+        (Restoration(backup="any"), "`switchback restore` to finish"),
+    ],
+)
+def test_wait_needs_no_admin_token_to_see_that_an_install_is_closed(servers, monkeypatch, restoration, said):
+    assert "The install is whole" in said_by_wait(servers, monkeypatch)
+    servers.restoration = restoration
+    text = said_by_wait(servers, monkeypatch)
+    assert said in text and "whole" not in text
+
+
+def test_wait_promises_no_zone_while_a_server_runs_from_an_older_bundle(servers, monkeypatch):
+    assert "any one zone" in said_by_wait(servers, monkeypatch)
+    text = said_by_wait(servers, monkeypatch, outdated="bc")
+    assert "any one zone" not in text and "older bundle is still in use on b, c," in text

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from switchback.api.status import EMPTY, Status
+from switchback.api.status import Status
 from switchback.cli.client import Client
 from switchback.cli.options import FOLDER, install_folder
 from switchback.cli.output import clean, note, say
@@ -47,8 +47,8 @@ def wait(folder: Path, timeout: str, quick: bool) -> None:
         if (status := _status_of(install)) and status.can_bear:
             note(clean(status.can_bear.text))
         raise
-    if (status := _status_of(install)) and EMPTY in status.problems:
-        return say(f"Every server works. {EMPTY}")
+    if closed := readiness.why_closed(install):
+        return say(f"Every server works. {closed}")
     say("Every server works. No copy was read, so give up no disk." if quick else "The install is whole.")
     say(clean(can_bear.text))
     if install.manifest().s3 and not quick:

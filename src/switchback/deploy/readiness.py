@@ -3,14 +3,15 @@
 import asyncio
 import time
 
-from switchback.api.status import Tolerance
+from switchback.api.status import EMPTY, Tolerance
 from switchback.deploy.copies import SURVEY_S, Progress, await_copies, lacking_bytes
-from switchback.deploy.faults import faults
+from switchback.deploy.faults import faults, read_metadata
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
-from switchback.deploy.remote import launcher_state, running_peers
+from switchback.deploy.remote import ELECTION_S, launcher_state, running_peers
 from switchback.errors import UnavailableError
-from switchback.wording.format import size
+from switchback.server.catalog.restore_state import CATALOG, RESTORE, restoration_in
+from switchback.wording.format import listed, size
 from switchback.wording.tolerance import Copies, Part, tolerance_of
 
 _LEAST_SURVEY_S = 10.0
@@ -56,12 +57,33 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress, quick: bo
             "the blocks."
         )
     await_servers(max(deadline_s, time.monotonic() + _LEAST_SURVEY_S))  # Repair may have taken hours.
-    parts = [
-        Part(server.name, state.zone, True, state.has_etcd, state.has_etcd)
-        for server in servers
-        for state in [launcher_state(tls, server)]
-    ]
-    return tolerance_of(parts, Copies(in_bucket=in_bucket))
+    states = {server.name: launcher_state(tls, server) for server in servers}
+    outdated = [name for name in states if states[name].fingerprint != install.bundle(name).fingerprint()]
+    parts = [Part(name, state.zone, True, state.has_etcd, state.has_etcd) for name, state in states.items()]
+    can_bear = tolerance_of(parts, Copies(in_bucket=in_bucket))
+    if not outdated:
+        return can_bear
+    if can_bear.loss == "zone":
+        can_bear = Tolerance("server", "The install can bear the loss of any one server.")
+    return Tolerance(
+        can_bear.loss,
+        f"{can_bear.text} But an older bundle is still in use on {listed(outdated)}, and may count on "
+        "servers that are gone. Restart each in turn from its new bundle.",
+    )
+
+
+def why_closed(install: Install) -> str:
+    """Empty if it is open. Asked with the servers' token, since an emptied install knows no later admin's."""
+    server, deadline_s = install.manifest().servers[0], time.monotonic() + ELECTION_S
+    while True:
+        is_late = time.monotonic() > deadline_s
+        try:
+            outcome = read_metadata(install.bundle(server.name), server, [CATALOG, RESTORE])
+            return restoration_in(outcome).why_closed if CATALOG in outcome.entries else EMPTY
+        except UnavailableError:
+            if is_late:
+                raise
+        time.sleep(SURVEY_S)
 
 
 def planned_tolerance(manifest: Manifest) -> Tolerance:
