@@ -1,6 +1,4 @@
-# Under Hypercorn, a stream that raised was recorded as a success (open)
-
-**The fix below [is not shipped](../fixes-that-wait.md).**
+# Under Hypercorn, a stream that raised was recorded as a success
 
 **Found by** a model tester of the clients.
 

@@ -196,6 +196,26 @@ async def test_a_client_that_has_every_byte_may_leave_before_the_last_message(no
     assert [row["abandoned"] for row in node.rows] == [sent == b"a"]
 
 
+@simulated
+async def test_a_stream_that_raises_is_an_error_though_the_server_closes_in_its_last_send(node):
+    async def app(scope, receive, send):
+        listening = asyncio.create_task(receive())
+        for message in START, BODY | {"body": b"a", "more_body": True}, end:
+            await send(message)
+        await listening
+        raise KeyError
+
+    async def send(message):
+        if message is end:
+            incoming.put_nowait(DISCONNECT)
+            await asyncio.sleep(0.001)
+
+    incoming, end = asyncio.Queue(), {"type": "http.response.body"}
+    with pytest.raises(KeyError):
+        await AsgiMiddleware(app, node)({"type": "http", "path": "/", "headers": []}, incoming.get, send)
+    assert [(row["error"], row["abandoned"]) for row in node.rows] == [(True, False)]
+
+
 def test_a_client_that_leaves_with_its_whole_answer_has_abandoned_nothing(node):
     async def app(scope, receive, send):
         receivers.append(receive)

@@ -141,10 +141,10 @@ class _Exchange:
 
     async def receive(self) -> Message:
         message = await self._receive()
-        if message["type"] == "http.disconnect":
+        if message["type"] == "http.disconnect" and not self._visit.ended:  # Later, it may be the server's.
             has_it_all = self._length.declared_bytes is not None and not self._length.is_short
             self._visit.client_left = True
-            self._visit.abandoned |= not (self._visit.ended or has_it_all)
+            self._visit.abandoned |= not has_it_all
         return message
 
     async def send(self, message: Message) -> None:
