@@ -9,9 +9,10 @@ A source that lived when its agent stopped is named missing until it has an owne
 comes back or is retired, which both begin a stream under the agent's name.
 """
 
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from functools import reduce
 from operator import and_
+from typing import TypeVar
 
 import msgspec
 
@@ -21,7 +22,7 @@ from switchback.ledger.seal import Missing
 from switchback.ledger.state import State
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Batch
-from switchback.wire.series import UNTIL_READ_US, SourceReport, is_same_start
+from switchback.wire.series import UNTIL_READ_US, SourceReport, SourceState, is_same_start
 from switchback.wire.source_names import identity_of
 
 
@@ -132,23 +133,32 @@ def reads_another_process(state: State, stream: RosterEntry) -> bool:
     return all(starts_us) and not is_same_start(*starts_us)
 
 
+_Said = TypeVar("_Said")
+
+
+def _by_metric(
+    streams: Mapping[str, RosterEntry],
+    metrics: Container[str],
+    says: Callable[[SourceState], Iterable[tuple[str, _Said]]],
+) -> dict[str, dict[str, _Said]]:
+    """What the sources say of those metrics, by metric and then by stream."""
+    by_metric: dict[str, dict[str, _Said]] = {}
+    for stream_id, stream in streams.items():
+        for metric, said in says(stream.source) if stream.source else ():
+            if metric in metrics:
+                by_metric.setdefault(metric, {})[stream_id] = said
+    return by_metric
+
+
 def unit_clashes(streams: Mapping[str, RosterEntry], metrics: Container[str]) -> dict[str, set[str]]:
     """For each of the metrics that those streams send in several units, all the streams that send it."""
-    by_metric: dict[str, dict[str, str]] = {}
-    for stream_id, stream in streams.items():
-        for metric, unit in stream.source.units if stream.source else ():
-            if metric in metrics:
-                by_metric.setdefault(metric, {})[stream_id] = unit
+    by_metric = _by_metric(streams, metrics, lambda source: source.units)
     return {metric: set(units) for metric, units in by_metric.items() if len({*units.values()}) > 1}
 
 
 def lacking_terms(streams: Mapping[str, RosterEntry], metrics: Container[str]) -> dict[str, set[str]]:
     """For each sum that those streams send: all that do, if none of them has one of its terms."""
-    by_metric: dict[str, dict[str, int]] = {}
-    for stream_id, stream in streams.items():
-        for metric, bits in stream.source.lacks if stream.source else ():
-            if metric in metrics:
-                by_metric.setdefault(metric, {})[stream_id] = bits
+    by_metric = _by_metric(streams, metrics, lambda source: source.lacks)
     return {metric: set(its if reduce(and_, its.values()) else ()) for metric, its in by_metric.items()}
 
 
