@@ -273,7 +273,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`plan --prometheus` said that a native histogram is no histogram](plan-denies-a-native-histogram.md)
 - [`plan` took a length that its file's times rule out](plan-ignored-a-file-s-times.md)
 - [plan misread its history](plan-misread-its-history.md)
-- [plan overstated its power on short history, and beside empty blocks (open)](plan-overstated-its-power.md)
+- [plan overstated its power on short history, and beside empty blocks](plan-overstated-its-power.md)
 - [plan promised 80% power for a quantile, or from hourly history, and gave far less](plan-promised-too-much.md)
 - [plan ran for minutes on a pilot with blocks of a second](plan-ran-for-minutes.md)
 - [A power cut in the S3 store took the objects of a finished restore](power-cut-takes-a-restore-s-objects.md)

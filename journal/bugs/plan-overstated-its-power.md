@@ -1,6 +1,4 @@
-# plan overstated its power on short history, and beside empty blocks (open)
-
-**The fix below [is not shipped](../fixes-that-wait.md).**
+# plan overstated its power on short history, and beside empty blocks
 
 **Found by** a model reviewer of the analysis.
 

@@ -46,7 +46,8 @@ def test_totals_are_left_out_and_named(answer, run, name):
 
 def test_a_plan_leaves_totals_out(answer):
     untreated = FLEET.replace("treatment", "C"), total("Total").replace(",T,", ",C,")
-    assert answer("".join(untreated), *PLAN) == answer(untreated[0], *PLAN)
+    question = (*PLAN, "--hold", "0")
+    assert answer("".join(untreated), *question) == answer(untreated[0], *question)
 
 
 def test_the_total_of_one_cluster_is_left_out(answer):

@@ -20,7 +20,7 @@ from switchback.wire.addresses import host_and_port
 from switchback.wire.batch import Rows, encode_batch
 from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
 
-MINUTES, ROWS_A_MINUTE = 2 * 1440, 4
+MINUTES, ROWS_A_MINUTE = 5 * 1440, 4
 
 
 async def deliver(config, cluster, rows):

@@ -5,15 +5,18 @@ the smallest one that would have won in it: the far end of its interval. Power i
 is smaller than the effect. A run that a check stopped wins at no size.
 """
 
+import dataclasses
 import math
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 from scipy.special import chdtri
 
+from switchback.analysis.checks.data_loss import DataLoss
 from switchback.analysis.decision import analyze
 from switchback.analysis.intervals import MIN_PAIRS
+from switchback.analysis.measure import Measure
 from switchback.analysis.table import Floats, Integers, Schedule, Series, Table, ratio
 from switchback.errors import InputError
 from switchback.schedule.assignment import Design
@@ -36,7 +39,7 @@ FREEDOM_A_HOLD, FREEDOM_A_PAIR = 1.0, 0.25
 """How well history knows its own noise: over days for holds, and between blocks for short pairs."""
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Rehearsal:
     least_effects: Floats
     """The smallest effect that would have got its verdict, for equally likely futures."""
@@ -55,6 +58,12 @@ class Rehearsal:
         finite = np.sort(self.least_effects[np.isfinite(self.least_effects)])
         rank = math.ceil(TARGET_POWER / self.no_mishap * self.least_effects.size)
         return float(finite[min(rank, len(finite) - 1)])
+
+
+class _Fleet(NamedTuple):
+    design: Design
+    counts: Floats
+    sums: Floats
 
 
 class Past:
@@ -99,31 +108,23 @@ class Past:
                 f"The history holds {whole} pairs of {format_duration(block_us)} blocks, "
                 f"and a plan needs {MIN_PAIRS}. Give more history: a week shows the noise well."
             )
+        self._has_gaps = not seen.all()
         self._day_pairs = UNITS_US["d"] / (2 * block_us)
 
     def rehearse(self, planned: Design) -> Rehearsal:
+        self._check_covers_holds(planned)
         design = self._coarser(planned)
         blocks = min(design.blocks, max(LONGEST_BLOCKS, LONGEST_HOLDS * design.hold_blocks))
-        design, counts, sums = replace(design, blocks=blocks), self._counts, self._sums
+        fleet = merged = _Fleet(replace(design, blocks=blocks), self._counts, self._sums)
         if design.coin == "fleet" or (design.coin == "staged" and blocks >= 2 * RAMP_FORGOTTEN_PAIRS):
-            design, (counts, sums) = replace(design, weights={"0": 1.0}), _as_one(counts, sums)
+            merged = _Fleet(replace(fleet.design, weights={"0": 1.0}), *_as_one(fleet.counts, fleet.sums))
         ends, confirmed = np.full((RUNS, 2), np.inf), 0
         for seed in range(RUNS):
-            taken = self._draw(blocks // 2, np.random.default_rng(seed))
-            table = Table(
-                clusters=tuple(design.weights),
-                schedule=Schedule.of(replace(design, seed=seed)),
-                washout_slices=self._washout_slices,
-                primary="metric",
-                series={"metric": Series(counts[:, taken], sums[:, taken], Metric("lower"))},
-                block_us=design.block_us,
-                washout_us=design.washout_us,
-                settles_within_us=design.settles_within_us,
-            )
-            row = analyze(table).metrics[0]
+            row = analyze(self._run(merged, seed)).metrics[0]
             confirmed += row.launch.low is not None
             if row.low is not None and row.high is not None and row.verdict != "withheld":
-                ends[seed] = row.high, -row.low
+                least, effect = self._least_beside_gaps(fleet, seed), row.effect or 0.0
+                ends[seed] = max(row.high, least + effect), max(-row.low, least - effect)
         if not np.isfinite(ends).any():
             raise InputError("The history has too many gaps to plan from. Give history with fewer of them.")
         short_run_only = confirmed < RUNS / 2
@@ -132,6 +133,41 @@ class Past:
             blocks / planned.blocks
         )
         return Rehearsal(np.outer(ends, scales).ravel(), short_run_only, self._no_mishap())
+
+    def _run(self, fleet: _Fleet, seed: int) -> Table:
+        design = fleet.design
+        taken = self._draw(design.blocks // 2, np.random.default_rng(seed))
+        return Table(
+            clusters=tuple(design.weights),
+            schedule=Schedule.of(replace(design, seed=seed)),
+            washout_slices=self._washout_slices,
+            primary="metric",
+            series={"metric": Series(fleet.counts[:, taken], fleet.sums[:, taken], Metric("lower"))},
+            block_us=design.block_us,
+            washout_us=design.washout_us,
+            settles_within_us=design.settles_within_us,
+        )
+
+    def _least_beside_gaps(self, fleet: _Fleet, seed: int) -> float:
+        """The smallest estimate that empty blocks leave standing, which no run without an effect shows.
+
+        As in seals that name no loss, a pair that is wholly empty is idle.
+        """
+        if not self._has_gaps:
+            return 0.0
+        table = self._run(fleet, seed)
+        measure = Measure(dataclasses.replace(table, missing=np.zeros(table.schedule.arms.shape)), "metric")
+        return DataLoss(measure).least_standing_effect if measure.enough else math.inf
+
+    def _check_covers_holds(self, design: Design) -> None:
+        """Stretches that are shorter than a hold would average away the very noise that holds meet."""
+        blocks, needed = 2 * self.pairs, STRETCHES * design.hold_blocks
+        if blocks < needed and not design.settles_in_washout:
+            raise InputError(
+                f"A history of {format_duration(blocks * design.block_us)} cannot show how the metric "
+                f"wanders from one hold to the next. Plan from {format_duration(needed * design.block_us)} "
+                "or more, or give --settles-within if you know that the change settles sooner."
+            )
 
     def _coarser(self, planned: Design) -> Design:
         """With fewer, longer blocks, if a hold outlasts all of history, which then has no more to show."""

@@ -20,7 +20,6 @@ from switchback.analysis.planning import (
     Question,
     recommend,
 )
-from switchback.analysis.rehearsal import STRETCHES
 from switchback.analysis.table import Floats
 from switchback.analysis_files.grid import read_grid
 from switchback.api.totals import TotalsView
@@ -322,7 +321,7 @@ def _valid_names(clusters: tuple[str, ...]) -> dict[str, str]:
 
 
 def _notes(plan: Plan, shortest: Plan | None, clusters: int) -> list[str]:
-    notes, by_holds = [], plan.settles_within_us is None or plan.settles_within_us > plan.washout_us
+    notes = []
     if shortest and shortest.pairs < plan.pairs:
         notes.append(
             f"{format_duration(shortest.duration_us)} would give 80% power. "
@@ -333,12 +332,7 @@ def _notes(plan: Plan, shortest: Plan | None, clusters: int) -> list[str]:
             "This plan finds only the short-run effect, so its verdict would be `undecided`. "
             "Give --settles-within if you know how soon the change settles, or leave room for long holds."
         )
-    if 2 * plan.history_pairs * plan.block_us < (needed_us := STRETCHES * plan.hold_us) and by_holds:
-        notes.append(
-            "This history is too short to show how the metric wanders from one hold to the next, so the "
-            f"power is a best case, and may be far lower. Plan again from {format_duration(needed_us)}."
-        )
-    elif plan.history_pairs < 50:
+    if plan.history_pairs < 50:
         notes.append(
             f"With {plan.history_pairs} pairs of history, the duration may be off by about "
             f"{math.sqrt(2 / plan.history_pairs):.0%}. More history gives a firmer plan."

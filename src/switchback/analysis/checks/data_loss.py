@@ -149,7 +149,7 @@ class DataLoss:
         )
         favoured = {"better": (Arm.TREATMENT,), "worse": (Arm.CONTROL,)}.get(verdict, tuple(Arm))
         outages, reach = self._outages, self._reach
-        hidden = self._hidden_effect(outages.unseen, effect, room, reach)
+        hidden = self._hidden_effect(effect, room)
         if hidden.status == "passed":
             hidden = self._check_outages(favoured, edge) or hidden
         silenced = self._under_load.check(favoured, edge, reach)
@@ -200,16 +200,30 @@ class DataLoss:
         # A single block's difference is twice its own deviation.
         return reach if self._schedule.paired else reach / 2
 
-    def _hidden_effect(self, unseen: Floats, effect: float, room: float, reach: float) -> Check:
+    @cached_property
+    def _unseen(self) -> tuple[float, float]:
+        """The share of the data that no estimate counts, and the effect that its lean could hide.
+
+        At worst, one arm lost its extremes, as many as could go unnoticed.
+        """
+        unseen = self._outages.unseen
         gap = gap_by_arm(self._schedule, unseen, self._traffic[:, None]) or Estimate(0.0, 0.0, 1)
         unlabelled = self._share(self._unlabelled_lost * 1.0)
         if self._schedule.paired:
             unseen = np.maximum(unseen, self._lost.reshape(len(unseen), -1, 2).max(axis=2).repeat(2, axis=1))
-        if not (share := self._share(unseen) + unlabelled):
+        return self._share(unseen) + unlabelled, (abs(gap.value) + 2 * gap.se + 2 * unlabelled) * self._reach
+
+    @property
+    def least_standing_effect(self) -> float:
+        """The smallest estimate that passes `hidden_effect`."""
+        share, by_lean = self._unseen
+        return by_lean / (1 - 2 * share) if share < 0.5 else math.inf
+
+    def _hidden_effect(self, effect: float, room: float) -> Check:
+        share, by_lean = self._unseen
+        if not share:
             return Check("hidden_effect", "passed", "Nothing was lost that could hide an effect.")
-        # At worst, one arm lost its extremes, as many as could go unnoticed, and the rest had the opposite
-        # effect.
-        bound = (abs(gap.value) + 2 * gap.se + 2 * unlabelled) * reach + 2 * share * effect
+        bound = by_lean + 2 * share * effect  # What was not seen may have had the opposite effect.
         finding = (
             f"{share:.2%} of the data was lost or excluded, which could hide an effect of {amount(bound)}"
         )
