@@ -212,4 +212,3 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 [Each bug](bugs/README.md) has a file.
 
-[Fixes that wait](fixes-that-wait.md) are in the history, and not in the product.

@@ -23,8 +23,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A bad bit in the only server's metadata had published blocks sealed again, empty](bad-bit-in-metadata-seals-again.md)
 - [One bad file could stop the only server's writes](bad-file-stops-writes.md)
 - [One pack that could not be written stopped the repair of all others](bad-pack-starves-repair.md)
-- [A bad sector in one etcd database is taken for another history (open)](bad-sector-is-taken-for-another-history.md)
-- [The baggage of a caller that has reached no server is ignored (open)](baggage-before-a-first-grant.md)
+- [A bad sector in one etcd database is taken for another history](bad-sector-is-taken-for-another-history.md)
+- [The baggage of a caller that has reached no server is ignored](baggage-before-a-first-grant.md)
 - [One slow moment on control made an incident usual again](blip-made-an-incident-usual.md)
 - [A block that sealed before its agent had started passed for treatment](block-seals-before-its-agent.md)
 - [Blocks sealed without a source's counts, and named nothing](blocks-sealed-short-unnamed.md)
@@ -32,7 +32,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A driver of other settings excused a named cache that was killed](bystander-excuses-a-killed-driver.md)
 - [A cache that was cut off before its first report excluded nothing](cache-cut-off-as-it-registers.md)
 - [Two kinds of cache served control, and their cluster's rows counted as treatment](caches-that-never-vouched.md)
-- [One canary vouches for its cluster (open)](canary-vouches-for-its-cluster.md)
+- [One canary vouches for its cluster](canary-vouches-for-its-cluster.md)
 - [A change that is undone between two `--read`s goes unseen](change-undone-between-two-reads.md)
 - [The chart's lone server served a snapshot of its volume](chart-s-lone-server-serves-an-older-volume.md)
 - [Two faults of children that are forked on treatment](children-forked-on-treatment.md)
@@ -89,7 +89,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The guard would have misread the log of etcd 3.7](etcd-37-entries-misread.md)
 - [An orderly exit dropped requests that were served](exit-drops-served-requests.md)
 - [Three kinds of exit leave treatment on](exit-takes-away-what-on-flip-needs.md)
-- [Servers with an expired certificate sealed without the nodes that it kept out](expired-certificate-names-nodes-missing.md)
+- [Servers with an expired certificate sealed without the nodes that it kept out (open)](expired-certificate-names-nodes-missing.md)
 - [After a restore, an export into a used folder moved expired rows aside](export-after-restore-moves-expired-rows.md)
 - [`export` replaced the only copy of expired rows with an empty file](export-destroys-earlier-rows.md)
 - [`export` failed for long names](export-fails-on-long-names.md)
@@ -194,7 +194,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Requests and nodes that were lost only late in a hold were missed](late-losses-in-a-hold.md)
 - [Late rows ignored their experiment's `keep_raw`](late-rows-ignore-keep-raw.md)
 - [Under `counter = "added"`, a late series counts its past](late-series-counts-its-past.md)
-- [The only server refuses its latest data as an older copy (open)](latest-data-refused.md)
+- [The only server refused its latest data as an older copy](latest-data-refused.md)
 - [A leap of a server's clock leaves nodes with no stamp for a minute](leap-leaves-nodes-unstamped.md)
 - [An agent that left cleared the debt of the one that stayed](leaving-agent-cleared-the-debt.md)
 - [A leftover note opened an install that lacked its disks](leftover-note-opens-an-empty-install.md)
@@ -223,18 +223,18 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Another experiment's effect gave verdicts](neighbour-made-verdicts.md)
 - [A neighbour's exit undid a machine's setting under included requests](neighbour-s-exit-undoes-a-machine-s-setting.md)
 - [A new lowest bucket edge was taken for a fall](new-bucket-edge-taken-for-a-fall.md)
-- [`up --s3` stalls if the old keys were withdrawn seconds before (open)](new-keys-just-after-withdrawal.md)
+- [`up --s3` stalled if the old keys were withdrawn seconds before](new-keys-just-after-withdrawal.md)
 - [New S3 keys never reached servers whose old ones were withdrawn](new-keys-never-reach-servers.md)
 - [One large response on a new route cost a healthy service a whole interval](new-route-loses-an-interval.md)
 - [The watch's rules for missing values and new nodes misjudged four kinds of run](new-watch-rules-misjudged.md)
 - [The Node.js example gave up its closing call](node-example-gave-up-its-closing-call.md)
 - [The Node.js example served nothing while its agent hung](node-example-hangs-with-its-agent.md)
 - [Running nodes ignored every grant after a restore was given up](nodes-ignore-grants-after-a-restore-is-given-up.md)
-- [Harm in the first block is missed if nothing usual is known](nothing-usual-in-the-first-block.md)
+- [Harm in the first block was missed if nothing usual was known](nothing-usual-in-the-first-block.md)
 - [A restart put an observed counter's whole past into one block](observed-counter-counts-its-past.md)
 - [An ended experiment's control was applied over its successor's treatment](old-control-over-next-treatment.md)
 - [An agent's old folder undid a value that had been shipped](old-folder-beat-the-ledger.md)
-- [Open: an old folder outranks a successor that followed within a second](old-folder-outranks-a-word-within-a-second.md)
+- [An old folder outranked a successor that followed within a second](old-folder-outranks-a-word-within-a-second.md)
 - [An old `--read` value was taken for a finished change](old-reading-taken-for-a-finished-change.md)
 - [An old server's write drops a halt's verdict (open)](old-server-drops-a-halt-s-verdict.md)
 - [Three servers start from older copies of all their data folders (open)](older-folders-of-every-server.md)
@@ -244,7 +244,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A driver's restart left apps' requests included as treatment](on-flip-restart-mislabels-apps.md)
 - [One bad bit ended all backups, and `--verify` stopped at a bad sector](one-bad-bit-ends-backups.md)
 - [One client's evaluation vouched for every client of its agent](one-client-asks-for-its-agent.md)
-- [One clock can still move fleet time wrongly](one-clock-moves-fleet-time.md)
+- [One clock moved fleet time wrongly](one-clock-moves-fleet-time.md)
 - [One credential's clusters took every shard](one-credential-takes-every-shard.md)
 - [The ask of a child that served one job was forgotten](one-job-child-s-ask-is-lost.md)
 - [A server with one bad link took a healthy server's vote away](one-launcher-unseats-a-healthy-member.md)
@@ -289,7 +289,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server that rebooted beside a paused keeper set the whole fleet's time back](reboot-beside-a-paused-keeper.md)
 - [Rows that are evaluated at one agent and recorded at another count as lacking the arm](record-at-another-agent-is-unasked.md)
 - [`recover` claimed a quorum that never came](recover-claims-a-quorum.md)
-- [`recover` gives up the only fresh disk because it is full (open)](recover-gives-up-a-full-disk.md)
+- [`recover` gives up the only fresh disk because it is full](recover-gives-up-a-full-disk.md)
 - [A refused connection was taken for a cache that serves nothing](refusal-taken-for-a-stopped-cache.md)
 - [A refused halt ended an experiment that was made later](refused-halt-ends-a-later-experiment.md)
 - [A release at the hour when holds flip gave verdicts on no effect](releases-at-the-hour-of-a-flip.md)
@@ -349,7 +349,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After fleet time went back a second time, sealed blocks could not be audited or exported](second-jump-back-hides-blocks.md)
 - [A series named in seconds was read as milliseconds](seconds-in-a-name-read-as-ms.md)
 - [An agent's token crossed networks in clear, a shared authority opened etcd, and backups held webhooks](secrets-were-exposed.md)
-- [Under Hypercorn, a stream that raised was recorded as a success (open)](server-s-close-hid-an-error.md)
+- [Under Hypercorn, a stream that raised was recorded as a success](server-s-close-hid-an-error.md)
 - [A server that could not reach S3 was given shards, and kept them](server-without-s3-keeps-shards.md)
 - [After a clock was set back, caches and sources stayed in the future](set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](shared-driver-exits-in-a-cut.md)
@@ -362,7 +362,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Harm that heals slowly was never halted among ordinary incidents](slow-harm-among-incidents.md)
 - [Harm that creeps or heals slowly runs for hours](slow-harm.md)
 - [Over a slow link, rows from the washout were included](slow-link-misdates-rows.md)
-- [A cache's child that runs a slow `preexec_fn` counts as a death (open)](slow-preexec-is-a-death.md)
+- [A cache's child that runs a slow `preexec_fn` counts as a death](slow-preexec-is-a-death.md)
 - [Requests that outlasted their block took their harm to the other arm](slow-requests-charged-to-control.md)
 - [Slow disks or a slow store stopped writes and seals altogether](slow-stores-stop-everything.md)
 - [A node on a slow uplink never delivered its backlog, and held every seal](slow-uplink-holds-every-seal.md)
@@ -387,7 +387,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A stray value and an early restart can delay a suspension (open)](stray-and-early-restart.md)
 - [One stray value before the start hid harm in the first block](stray-before-the-start.md)
 - [Thirteen times the failures shipped as a success rate](success-rate-hid-failures.md)
-- [With a Prometheus summary, hanging the slowest requests shipped as a gain (open)](summary-excused-lost-slow-requests.md)
+- [With a Prometheus summary, hanging the slowest requests shipped as a gain](summary-excused-lost-slow-requests.md)
 - [A summed gauge skipped the time in which it had no series](summed-gauge-skips-its-time-at-zero.md)
 - [A suspended node's requests lost their stamps](suspended-grant-ran-out-of-blocks.md)
 - [Suspended time counted as treatment, so harm shipped after an outage](suspended-time-diluted-harm.md)
@@ -417,13 +417,13 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [For a second after an address moved, the server before was vouched for](vouched-over-an-old-connection.md)
 - [An agent vouched for treatment while its own control was spreading](vouched-while-control-spread.md)
 - [`wait` and the chart's hook called it safe to lose a server when it was not](wait-calls-a-frail-install-whole.md)
-- [`wait` calls an emptied install whole once the first admin token is rotated (open)](wait-calls-an-emptied-install-whole.md)
-- [`wait` ends the replacement of a zone too soon (open)](wait-ends-a-zone-s-replacement-too-soon.md)
+- [`wait` calls an emptied install whole once the first admin token is rotated](wait-calls-an-emptied-install-whole.md)
+- [`wait` ends the replacement of a zone too soon](wait-ends-a-zone-s-replacement-too-soon.md)
 - [`wait` and `remove` hung when a pack expired before its repair](wait-hangs-when-packs-expire.md)
 - [`wait` overlooked packs that had been put back](wait-overlooks-packs-put-back.md)
 - [`wait` timed out on servers that were starved of CPU (open)](wait-starves-on-busy-servers.md)
 - [What a ratio's upper series counted in the washout was included in the kept window](washout-leaks-into-ratio.md)
-- [A watch that keeps restarting lifts no suspension, and found no harm](watch-keeps-restarting.md)
+- [A watch that keeps restarting lifted no suspension, and found no harm](watch-keeps-restarting.md)
 - [A killed agent's watchdog fought the agent that stayed](watchdog-fights-the-next-agent.md)
 - [A watchdog's restore is taken for a rollback by hand, and the reverse](watchdog-restore-taken-for-a-rollback.md)
 - [A webhook that was down could miss the latest verdict](webhook-drops-the-latest-verdict.md)

@@ -1,6 +1,4 @@
-# With a Prometheus summary, hanging the slowest requests shipped as a gain (open)
-
-**The fix below [is not shipped](../fixes-that-wait.md).**
+# With a Prometheus summary, hanging the slowest requests shipped as a gain
 
 **Found by** a model tester of the clients and connectors.
 
@@ -14,4 +12,5 @@ A file had the same fault, from a guess that an absent request is at most four t
 
 **Cost.** With existing metrics or a file, a 10% gain that also clearly saves between about 0.06% and 1% of requests, such as retries, is now withheld.
 
-**Tests.** `tests/analysis/test_unknown_values.py`.
+**Tests.** `tests/analysis/test_unknown_values.py`. `test_without_histograms_the_shift_is_weighed_against_the_effect` rested on the guess: it let a file's 2% gain ship with 0.2% of
+requests absent, which requests at eleven times the mean would explain. It now demands that this is withheld, and that 0.01% is still borne.

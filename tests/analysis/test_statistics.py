@@ -133,7 +133,7 @@ def test_slightly_fewer_requests_are_borne_unless_losing_the_slowest_explains_th
     assert found.high < 0 and found.verdict == verdict
 
 
-@pytest.mark.parametrize(("fewer", "verdict"), [(0.002, "better"), (0.009, "withheld")])
+@pytest.mark.parametrize(("fewer", "verdict"), [(0.0001, "better"), (0.002, "withheld"), (0.009, "withheld")])
 def test_without_histograms_the_shift_is_weighed_against_the_effect(fewer, verdict):
     table = with_fields(World(-0.44, noise=0.1).table(experiment(8, 40)), settles_within_us=0)
     assert analyze(keeping(table, 1 - fewer * table.schedule.arms)).verdict == verdict

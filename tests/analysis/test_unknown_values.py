@@ -14,7 +14,6 @@ from switchback.schedule.versions import History
 from tests.analysis.worlds import experiment, seals, summary
 
 REQUESTS = 2000
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the loss is excused")
 
 
 def from_a_summary(mean, change):
@@ -41,8 +40,8 @@ def from_a_file(mean, change):
 @pytest.mark.parametrize(
     ("mean", "change", "failed"),
     [
-        pytest.param(18.7, -0.008, ["traffic"], id="the slowest hang", marks=OPEN),
-        pytest.param(14.8, -0.01, ["traffic"], id="far slower ones hang", marks=OPEN),
+        pytest.param(18.7, -0.008, ["traffic"], id="the slowest hang"),
+        pytest.param(14.8, -0.01, ["traffic"], id="far slower ones hang"),
         pytest.param(19.25, 0.04, ["traffic"], id="instant retries"),
         pytest.param(18.7, 0.0, [], id="a true gain"),
         pytest.param(18.7, 0.005, [], id="a gain that a few more requests cannot explain"),

@@ -30,7 +30,8 @@ def check_recorded(measure: Measure, ahead: Arm = Arm.TREATMENT) -> Check | None
         return None
     control, treatment = _for_each_request(measure, measure.recorded + measure.invalid)
     finding = f"It is recorded on {treatment:.2%} of requests in treatment and {control:.2%} in control"
-    gap, harmless = gap_by_arm(schedule, shares, requests), harmless_shift(measure, ahead)
+    gap = gap_by_arm(schedule, shares, requests)
+    harmless = harmless_shift(measure, ahead, gap.value if gap else 0.0)
     if gap and gap.value < 0 and measure.enough and ahead == Arm.TREATMENT:
         harmless = min(harmless, bearable_share(measure))
     failure = gap and measure.judge(

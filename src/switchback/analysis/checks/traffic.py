@@ -6,12 +6,12 @@ shift fails only if it is large, or if the requests that one arm lacks could exp
 
 import numpy as np
 
-from switchback.analysis.checks.absent import LARGE_SHIFT, harm_of, room_of
+from switchback.analysis.checks.absent import LARGE_SHIFT, bearable_share, harm_of, room_of
 from switchback.analysis.intervals import Estimate
 from switchback.analysis.measure import Measure
 from switchback.analysis.quantiles import rank_shift
 from switchback.analysis.report import Check
-from switchback.analysis.table import Floats, ratio
+from switchback.analysis.table import Floats, Histograms, ratio
 from switchback.wire.stamp import Arm
 
 TRAFFIC_ERROR = 0.005
@@ -49,7 +49,7 @@ def check_traffic(measure: Measure, ahead: Arm) -> Check:
         "traffic",
         change,
         TRAFFIC_ERROR,
-        harmless_shift(measure, ahead) + change.se,
+        harmless_shift(measure, ahead, change.value) + change.se,
         f"Traffic moves with the arm. {finding}, so the arms do not serve the same requests.",
         "Look for retries, unrecorded failures or a load balancer that reacts to the change. Record "
         'every request in both arms; if load shifts between clusters, use coin = "fleet". '
@@ -67,11 +67,23 @@ def harmless_share(measure: Measure, ahead: Arm) -> float:
     return room_of(measure, ahead) / reach
 
 
-def harmless_shift(measure: Measure, ahead: Arm) -> float:
+def harmless_shift(measure: Measure, ahead: Arm, change: float) -> float:
+    """In the direction of `change`, which is below zero if treatment has fewer."""
     if measure.guardrails or not measure.enough:
         return LARGE_SHIFT
     surely_too_few = min(explaining_shift(measure, ahead, errors=2), LARGE_SHIFT)
-    return max(surely_too_few, harmless_share(measure, ahead), 1e-9)
+    metric = measure.series.metric
+    if _single_values(measure):
+        return max(surely_too_few, harmless_share(measure, ahead), 1e-9)
+    if change < 0 and ahead == Arm.TREATMENT and metric.better == "lower" and not metric.gauge:
+        return max(bearable_share(measure), 1e-9)  # Nothing says how bad the absent ones were.
+    return max(surely_too_few, room_of(measure, ahead) / (abs(measure.control) or np.inf), 1e-9)
+
+
+def _single_values(measure: Measure) -> Histograms | None:
+    """An agent spreads a series' sum over its count, which gives the real values only if they are 0 or 1."""
+    made_up = measure.series.metric.series and not measure.events.are_shares
+    return None if made_up else measure.series.histograms
 
 
 def explaining_shift(measure: Measure, ahead: Arm, errors: float) -> float:
@@ -81,9 +93,9 @@ def explaining_shift(measure: Measure, ahead: Arm, errors: float) -> float:
     inside_margin = (metric.margin_at(control) or 0) - effect
     if ahead == Arm.TREATMENT and harm_of(measure) > 0 and inside_margin > 0:
         effect = 0.0  # A loss that ships must stay inside its margin, and its own size excuses nothing.
-    if measure.series.histograms and effect > inside_margin:
+    if (values := _single_values(measure)) and effect > inside_margin:
         # Taking the most extreme share s from one arm moves the ranks by s / 2, whatever their values.
-        shift = rank_shift(measure.series.histograms)
+        shift = rank_shift(values)
         explains = 2 * (np.sign(measure.effect.value) * shift.value - errors * shift.se) if shift else 0.0
     else:
         explains = max(effect, inside_margin) / harm if harm else 0.0
