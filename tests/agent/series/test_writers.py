@@ -267,3 +267,41 @@ def test_a_resource_s_other_attributes_are_only_labels(delta):
         bench.export(asked, level("memory.bytes", at_s, 5), **ID | ({"pod": "p"} if at_s > 40 else {}))
     assert bench.settle().included("one")[0] == 90 and bench.included("memory") == (80, 400)
     assert not bench.named("one") and bench.named("memory") == [(0, 10)]
+
+
+def later_by_ns(metric, later_ns):
+    for point in metric["sum"]["dataPoints"]:
+        point["startTimeUnixNano"] += later_ns
+    return metric
+
+
+@any_resource
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_writers_whose_starts_are_in_one_microsecond_are_counted_exactly(resource, is_direct):
+    def metrics_of(index, at_s):
+        return [later_by_ns(counter("asked_total", (1.000123, at_s, round(at_s))), 17 * index)]
+
+    bench = three_writers(metrics_of, resource=resource, is_direct=is_direct, rules=[ONE])
+    assert bench.included("one")[0] == 270 and not bench.named("one")
+
+
+@both
+@pytest.mark.parametrize("resource", [ID, {}], ids=["own ids", "no ids"])
+def test_a_start_in_the_same_microsecond_proves_no_fork_and_no_copy(delta, resource):
+    workers = benches(2)
+    for at_s in 10, 20, 30:
+        for index, worker in enumerate(workers):
+            point = (at_s - 10, at_s, 50) if delta and at_s > 10 else (5.000123, at_s, 5 * at_s)
+            worker.line, own = None, dict.fromkeys(["process.pid", *resource], str(index))
+            asked = counter("asked_total", (point[0], at_s + index / 1e4, point[2]), delta=delta)
+            worker.export(later_by_ns(asked, 17 * index), **PYTHON, **own)
+    assert stored(each.settle() for each in workers) == 300 and not any(each.named("one") for each in workers)
+
+
+@both
+def test_points_in_one_request_whose_starts_are_in_one_microsecond_both_count(delta):
+    bench = Bench(ONE, uncounted_from_s=0)
+    asked = counter("asked_total", *[(5.000123, 10, 50)] * 2, delta=delta)
+    asked["sum"]["dataPoints"][1]["startTimeUnixNano"] += 17
+    bench.export(asked, **ID)
+    assert bench.settle().stored["one"] == 100 and not bench.named("one")

@@ -52,4 +52,4 @@ def starts_of(page: Page) -> dict[int, int]:
 
 
 def _mark(series: Series, point: Point) -> int:
-    return hash((identity_of(series), point.start_us, point.end_us, point.count, repr(point.total)))
+    return hash((identity_of(series), point.start_ns, point.end_us, point.count, repr(point.total)))

@@ -96,7 +96,7 @@ class Increases:
         self._listed_us = listed_us
         self._tracks: dict[Hashable, Track] = {}
         """An export's by their start too, since a process and the next may overlap."""
-        self._latest_starts_us: dict[Hashable, int] = {}
+        self._latest_starts_ns: dict[Hashable, int] = {}
         self._fallen: set[Hashable] = set()
         self._deltas, self._peers, self._source = Deltas(), peers, object()
         self._forgotten: set[Hashable] = set()
@@ -157,7 +157,7 @@ class Increases:
 
     def _key_of(self, series: Series) -> Hashable:
         identity = identity_of(series)
-        return series if series in self._tracks else (identity, self._latest_starts_us.get(identity, 0))
+        return series if series in self._tracks else (identity, self._latest_starts_ns.get(identity, 0))
 
     def note_counted_until(self, time_us: int) -> None:
         """What began before this may have been counted under another name, or under other labels."""
@@ -191,13 +191,13 @@ class Increases:
                 self._see_delta(series, point, reading, starts_us.get(point.end_us, 0))
                 continue
             identity = identity_of(series)
-            key = series if whole else (identity, point.start_us)
+            key = series if whole else (identity, point.start_ns)
             if (track := tracks.get(key)) is None:
                 track = tracks[key] = Track(series, point, self._unseen_from_us(point, reading))
                 if not self._begin(track, point, reading, was_lacking=True) and point:
                     track.late_in = self._round
-                latest_us = self._latest_starts_us.get(identity, 0)
-                self._latest_starts_us[identity] = max(latest_us, point.start_us)
+                latest_ns = self._latest_starts_ns.get(identity, 0)
+                self._latest_starts_ns[identity] = max(latest_ns, point.start_ns)
             elif (
                 not whole and point.end_us <= track.end_us
             ):  # A retry, unless another writer shares its name.
@@ -268,8 +268,8 @@ class Increases:
                 self._fallen.discard(key)
                 if len(self._forgotten) < MAX_SERIES:
                     self._forgotten.add(identity_of(track.series))
-                if self._latest_starts_us.get(identity_of(track.series), 0) <= track.newest_start_us:
-                    self._latest_starts_us.pop(identity_of(track.series), None)
+                if self._latest_starts_ns.get(identity_of(track.series), 0) <= track.newest_start_ns:
+                    self._latest_starts_ns.pop(identity_of(track.series), None)
                 del self._tracks[key]
         if self._resets and self.lives.is_anonymous and not (kept_count or taking_turns):
             doubts += self._resets  # All its counters began again, so the process did.
@@ -314,7 +314,7 @@ class Increases:
         if reading.high_us - track.heard_us < max(self._longest_us, min(3 * track.gap_us, MAX_WAIT_US)):
             self.complete_us = min(self.complete_us, track.low_us)
         elif not reading.whole:
-            died = self._latest_starts_us.get(identity_of(track.series), 0) > track.last.start_us
+            died = self._latest_starts_ns.get(identity_of(track.series), 0) > track.last.start_ns
             self._miss(track, track.high_us + (track.gap_us or self._longest_us), died)
 
     def _miss(self, track: Track, to_us: int, died: bool = False) -> None:
@@ -366,8 +366,8 @@ class Increases:
         born_us = point.start_us + reading.shifts_us[0]
         earliest_us = born_us - CLOCK_SLACK_US * reading.whole
         is_old = reading.high_us - born_us > max(self._longest_us, _YOUNG_US)
-        is_new = track.newest_start_us < point.start_us < (point.end_us or math.inf)
-        track.newest_start_us = max(track.newest_start_us, point.start_us)
+        is_new = track.newest_start_ns < point.start_ns and 0 < point.start_us < (point.end_us or math.inf)
+        track.newest_start_ns = max(track.newest_start_ns, point.start_ns)
         if not is_new or is_old:
             return False
         is_inherited = self._peers.is_inherited(self._source, track.series, point, reading)
@@ -391,7 +391,7 @@ class Increases:
             is_shown = (
                 self._round - 2 in self._scopes.get(series.shared, ())
                 and 0 < point.start_us < (self.read_us or 0) - reading.shifts_us[1]
-                and identity_of(series) not in self._latest_starts_us
+                and identity_of(series) not in self._latest_starts_ns
             )
         return (
             is_shown

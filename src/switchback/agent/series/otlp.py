@@ -135,7 +135,7 @@ def exports_of(resource: Resource, rules: Rules, wall_us: int) -> list[Export]:
     exports, keys = [], Counter[tuple[Series, int, int]]()
     for part in resource.parts:
         export = _export(part, rules, wall_us)
-        keys.update((series, p.start_us, p.end_us) for series, p in export.page.points if not p.delta)
+        keys.update((series, p.start_ns, p.end_us) for series, p in export.page.points if not p.delta)
         exports += _by_time(export, wall_us)
     twice = {series: TWICE for (series, *_), count in keys.items() if count > 1}
     for page in (each.page for each in exports):
@@ -173,7 +173,8 @@ def _export(resource: proto.ResourceMetrics, rules: Rules, wall_us: int) -> Expo
             and own not in rules.counters
         ):
             series = Series(own, _labels(points[0].attributes), of_resource | _scope_labels(scope))
-            times = Point(start_us=points[0].start_time_unix_nano // 1000, end_us=at_us, delta=is_delta)
+            from_us, rest_ns = divmod(points[0].start_time_unix_nano, 1000)
+            times = Point(start_us=from_us, end_us=at_us, delta=is_delta, start_rest_ns=rest_ns)
             page.unwanted.append((series, times))
         distances = spellings(metric.name, metric.unit)
         for name in rules.counters.intersection(distances) if is_delta else ():
@@ -197,7 +198,7 @@ def _by_time(export: Export, wall_us: int) -> list[Export]:
     for field in "points", "levels":
         earlier = Counter[tuple[Series, int]]()
         for series, point in sorted(getattr(page, field), key=lambda each: each[1].end_us):
-            key = series, 0 if point.delta else point.start_us
+            key = series, 0 if point.delta else point.start_ns
             if earlier[key] == len(pages):
                 pages.append(replace(page, points=[], levels=[], refused=dict(page.refused)))
             getattr(pages[earlier[key]], field).append((series, point))
@@ -237,7 +238,7 @@ def _add(page: Page, family: Series, metric: proto.Metric, rules: Rules, wall_us
         except InputError as error:
             page.refused[series] = str(error)
             continue
-        if (first := points.setdefault(key := (series, point.start_us, point.end_us), point)) is point:
+        if (first := points.setdefault(key := (series, point.start_ns, point.end_us), point)) is point:
             continue
         if point.delta or is_gauge:  # As when a Collector has dropped an attribute. These just add up.
             points[key] = first.plus(point)
@@ -248,7 +249,7 @@ def _add(page: Page, family: Series, metric: proto.Metric, rules: Rules, wall_us
 
 
 def _point(each: Any, kind: str, is_gauge: bool, temporality: int, wall_us: int) -> Point:
-    start_us, end_us = each.start_time_unix_nano // 1000, each.time_unix_nano // 1000
+    (start_us, rest_ns), end_us = divmod(each.start_time_unix_nano, 1000), each.time_unix_nano // 1000
     if temporality not in (_DELTA, _CUMULATIVE):
         raise InputError("must say whether it is cumulative or a delta")
     if not (end_us > 0 and (is_gauge or start_us <= end_us)):
@@ -268,7 +269,7 @@ def _point(each: Any, kind: str, is_gauge: bool, temporality: int, wall_us: int)
         buckets = _BUCKETS[kind](each) or ({NO_BUCKETS: each.count} if each.count else {})
         if sum(buckets.values()) != each.count:
             raise InputError("has buckets that do not add up to its count")
-    return Point(total, buckets, start_us, end_us, temporality == _DELTA)
+    return Point(total, buckets, start_us, end_us, temporality == _DELTA, start_rest_ns=rest_ns)
 
 
 def _has_value(point: Any) -> bool:

@@ -39,20 +39,20 @@ class Peers:
         if _sdk_of(series.shared) is None or (_is_coarse(point) and not reading.whole) or not point.start_us:
             return False
         process_us = reading.page.started_us if _is_coarse(point) else 0
-        return _first(self._starts, (identity_of(series), point.start_us, process_us), source) is not source
+        return _first(self._starts, (identity_of(series), point.start_ns, process_us), source) is not source
 
     def is_copy(self, source: object, series: Series, point: Point) -> bool:
         """Another source has had this very point from an SDK, as when two Collectors pass it on."""
         if not _sdk_of(series.shared) or (_is_coarse(point) and not (point.start_us and point)):
             return False
-        key = identity_of(series), point.start_us, point.end_us, point.count
+        key = identity_of(series), point.start_ns, point.end_us, point.count
         return _first(self._points, key, source) is not source
 
     def takes_over(self, source: object, series: Series, point: Point) -> bool:
         """Another source was the last to have this series with this start, as behind a load balancer."""
         if not _sdk_of(series.shared) or point.delta or point.start_us % 1000 == 0:
             return False
-        key = identity_of(series), point.start_us
+        key = identity_of(series), point.start_ns
         last, self._latest[hash(key)] = _first(self._latest, key, source), source
         return last is not source
 

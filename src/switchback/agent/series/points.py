@@ -75,10 +75,17 @@ class Point(msgspec.Struct, gc=False):
     delta: bool = False
     is_first: bool = False
     """Of an increase: it is from the start of its series, and not from an earlier value. See `counters`."""
+    start_rest_ns: int = 0
+    """Of its start, beyond `start_us`."""
 
     def __bool__(self) -> bool:
         """Whether it has counted anything."""
         return bool(self.total if self.buckets is None else self.buckets)
+
+    @property
+    def start_ns(self) -> int:
+        """It says whose a point is. Workers that are forked together often start in one microsecond."""
+        return 1000 * self.start_us + self.start_rest_ns
 
     @property
     def count(self) -> float:
@@ -96,7 +103,7 @@ class Point(msgspec.Struct, gc=False):
 
     def plus(self, other: "Point") -> "Point":
         buckets = None if self.buckets is None else dict(Counter(self.buckets) + Counter(other.buckets))
-        return Point(self.total + other.total, buckets, self.start_us, self.end_us, self.delta)
+        return msgspec.structs.replace(self, total=self.total + other.total, buckets=buckets)
 
     def minus(self, old: "Point") -> "Point | None":
         """None if it cannot have grown from `old`. An exponential histogram merges buckets as it grows."""

@@ -36,7 +36,7 @@ class Track(msgspec.Struct, gc=False):
     """Its largest increase so far."""
     seen: int = 0
     absent: bool = False
-    newest_start_us: int = 0
+    newest_start_ns: int = 0
     falls: int = 0
     fell: int = 0
     fell_between: tuple[float, float] = (0.0, 0.0)

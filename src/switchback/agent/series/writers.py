@@ -103,22 +103,22 @@ class Writers:
 
     def _take(self, series: Series, point: Point, line: Line | None, rules: Rules) -> Iterator[_Clash]:
         writers, key = self._latest.setdefault(identity_of(series), {}), _key_of(series, point)
-        start_us, end_us, own = key[0], point.end_us, writers.get(key)
+        start_ns, end_us, own = key[0], point.end_us, writers.get(key)
         last_us = point.start_us if point.delta else own.point.end_us if own else 0
-        for (its_start_us, resource), (its, its_line, _) in writers.items():
-            from_us = last_us or start_us * (its_start_us != start_us)
+        for (its_start_ns, resource), (its, its_line, _) in writers.items():
+            from_us = last_us or start_ns // 1000 * (its_start_ns != start_ns)
             if abs(its.end_us - end_us) <= _APART_US:
                 clashes = resource != series.shared
             elif line and its_line and line.is_beside(its_line):
                 clashes = True
-            elif start_us and its_start_us == start_us and not own:
+            elif start_ns and its_start_ns == start_ns and not own:
                 # An attribute may come or go, but not change.
                 clashes = not (resource <= series.shared or series.shared <= resource)
             else:
                 clashes = bool(from_us) and from_us + _APART_US < its.end_us < end_us
             if clashes:
-                yield _Clash(min(last_us or end_us, its.end_us), 0 != start_us != its_start_us != 0)
-        if own and start_us and last_us < end_us and point.count < own.point.count:
+                yield _Clash(min(last_us or end_us, its.end_us), 0 != start_ns != its_start_ns != 0)
+        if own and start_ns and last_us < end_us and point.count < own.point.count:
             uses = rules.uses(series)
             yield from (_Clash(last_us, False) for use in uses if begins_at_zero(use.rule.counter, point))
         if not own or own.point.end_us < end_us:
@@ -129,4 +129,4 @@ class Writers:
 
 
 def _key_of(series: Series, point: Point) -> tuple[int, Labels]:
-    return 0 if point.delta else point.start_us, series.shared
+    return 0 if point.delta else point.start_ns, series.shared
