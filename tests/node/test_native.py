@@ -12,10 +12,11 @@ from itertools import pairwise
 from random import Random
 
 import pytest
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 from switchback.clock import SystemClock
+from switchback.errors import FormatError
 from switchback.ledger.columns import runs_of, times_of, values_of
 from switchback.ledger.payload import unpack_payload
 from switchback.node._request import Appender, Request, StampSetBase
@@ -25,6 +26,7 @@ from switchback.node.spool.page import Page, anonymous_memory
 from switchback.node.spool.recorder import Recorder
 from switchback.wire import _columns
 from switchback.wire.batch import Rows, decode_batch, encode_batch
+from switchback.wire.limits import MAX_PAYLOAD_BYTES
 from switchback.wire.stamp import Arm, Stamp, Status
 from tests.node import processes
 
@@ -115,6 +117,8 @@ def test_fuzz_any_buffer_and_any_bounds_give_a_result_or_an_error(buffer, data):
 @given(
     st.lists(st.tuples(st.sampled_from([1, 99, 100, 700, 20_000]), st.text("Bfd", max_size=4)), max_size=3)
 )
+@example([(20_000, "dddd"), (20_000, "dddd"), (20_000, "dddf")])
+@example([(20_000, "dddd")] * 3)
 def test_a_payload_of_any_blocks_is_one_frame_that_reads_back(shapes):
     random, groups = Random(1), []
     for count, letters in shapes:
@@ -123,6 +127,10 @@ def test_a_payload_of_any_blocks_is_one_frame_that_reads_back(shapes):
         }
         groups.append(Rows((), range(0, 300 * count, 300), columns))
     batch = decode_batch(encode_batch("a", 0, None, groups))
+    if sum(count * struct.calcsize("=I" + letters) for count, letters in shapes) > MAX_PAYLOAD_BYTES:
+        with pytest.raises(FormatError, match="over the limit"):
+            unpack_payload(batch)
+        return
     for rows, run in zip(groups, runs_of(batch, unpack_payload(batch), 0, FOREVER_NS), strict=True):
         assert times_of([run]).tolist() == list(rows.times_us)
         assert all(values_of([run], name).tobytes() == bytes(each) for name, each in rows.columns.items())
