@@ -258,3 +258,14 @@ def test_an_opening_in_a_lost_sector_is_not_one_from_before_init(install, sector
     free_page = sound[at : at + len(PREFIX + CATALOG) + 16].ljust(4096, b"\0")
     file.write_bytes(damaged + free_page)
     assert read_landmarks(history["s1"] / "etcd") is None
+
+
+def test_an_opening_that_a_kill_left_half_written_is_not_one_from_before_init(install):
+    """Its first page is in the file, and the tree does not lead there yet."""
+    (history,) = founded_by_the_last_release(install, OPENED)
+    file = history["s1"] / "etcd/member/snap/db"
+    sound = file.read_bytes()
+    at = sound.rindex(f"{PREFIX}{CATALOG}\x10".encode())
+    new_page = sound[at : at + len(PREFIX + CATALOG) + 16].ljust(4096, b"\0")
+    file.write_bytes(re.sub(b"/(catalog|restore)\x10", b"/another\x10", sound) + new_page)
+    assert read_landmarks(history["s1"] / "etcd") is None

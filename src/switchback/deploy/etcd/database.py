@@ -25,15 +25,18 @@ _DELETION_BYTES = 18
 """The revision at which a key was deleted has one more byte than others."""
 
 
-def is_legible(file: Path) -> bool:
+def is_legible_with(file: Path, key: str) -> bool:
+    """The key's bytes can be in the file before it is in the tree, if the member was killed as it wrote."""
+    wanted, is_found = re.compile(rb"\n." + re.escape(key.encode()) + AFTER_KEY, re.DOTALL), False
     with file.open("rb") as stream:
         try:
-            return all(
-                len(revision) == _DELETION_BYTES or _RECORD.match(record)
-                for revision, record in _Tree(stream, file.stat().st_size).bucket(b"key")
-            )
+            for revision, record in _Tree(stream, file.stat().st_size).bucket(b"key"):
+                if len(revision) != _DELETION_BYTES and not _RECORD.match(record):
+                    return False
+                is_found |= bool(wanted.match(record))
         except (LookupError, struct.error):
             return False
+    return is_found
 
 
 class _Tree:

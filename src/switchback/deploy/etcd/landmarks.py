@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from switchback.deploy.etcd.admin import RECOVERED
-from switchback.deploy.etcd.database import AFTER_KEY, is_legible
+from switchback.deploy.etcd.database import AFTER_KEY, is_legible_with
 from switchback.metadata.checksums import checksum
 from switchback.metadata.etcd import PREFIX
 from switchback.server.catalog.restore_state import CATALOG, RESTORE, Restoration
@@ -67,7 +67,7 @@ def _read(file: Path, _version: object) -> Landmarks | None:
     if not values[CATALOG]:
         return None
     if not values[RESTORE]:
-        return Landmarks(0, recovery) if is_legible(file) else None
+        return Landmarks(0, recovery) if is_legible_with(file, PREFIX + CATALOG) else None
     of_key = checksum(RESTORE, b"").of_key.to_bytes(4)  # A checksum's key ends with that of its value.
     sums = {int.from_bytes(value[4:8]) for value in values[RESTORE] if value.startswith(of_key)}
     sound = [value for value in values[RESTORE] if not sums or checksum(RESTORE, value).of_value in sums]
