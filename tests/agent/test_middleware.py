@@ -216,6 +216,25 @@ async def test_a_stream_that_raises_is_an_error_though_the_server_closes_in_its_
     assert [(row["error"], row["abandoned"]) for row in node.rows] == [(True, False)]
 
 
+@simulated
+async def test_a_last_send_that_is_cancelled_for_a_hang_up_is_no_error(node):
+    async def app(scope, receive, send):
+        await send(START)
+        sending = asyncio.create_task(send(BODY))
+        await receive()
+        sending.cancel()
+        await asyncio.wait([sending])
+
+    async def send(message):
+        if message is BODY:
+            incoming.put_nowait(DISCONNECT)
+            await asyncio.Event().wait()
+
+    incoming = asyncio.Queue()
+    await AsgiMiddleware(app, node)({"type": "http", "path": "/", "headers": []}, incoming.get, send)
+    assert [row["error"] for row in node.rows] == [False]
+
+
 def test_a_client_that_leaves_with_its_whole_answer_has_abandoned_nothing(node):
     async def app(scope, receive, send):
         receivers.append(receive)

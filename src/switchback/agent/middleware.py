@@ -131,17 +131,18 @@ class _Length:
 class _Exchange:
     """Watches the messages of one ASGI request."""
 
-    __slots__ = ("_has_trailers", "_held", "_length", "_receive", "_send", "_visit")
+    __slots__ = ("_has_trailers", "_held", "_is_closed", "_length", "_receive", "_send", "_visit")
 
     def __init__(self, visit: Visit, receive: Receive, send: Send, length: _Length) -> None:
         self._visit, self._receive, self._send, self._length = visit, receive, send, length
-        self._has_trailers = False
+        self._has_trailers = self._is_closed = False
         self._held: dict[str, float] | None = None
         """The metrics of a stream that has ended, while the app may yet raise."""
 
     async def receive(self) -> Message:
         message = await self._receive()
-        if message["type"] == "http.disconnect" and not self._visit.ended:  # Later, it may be the server's.
+        self._is_closed |= message["type"] == "http.disconnect"
+        if self._is_closed and not self._visit.ended:  # Later, it may be the server's own close.
             has_it_all = self._length.declared_bytes is not None and not self._length.is_short
             self._visit.client_left = True
             self._visit.abandoned |= not has_it_all
@@ -168,6 +169,7 @@ class _Exchange:
             raise
         finally:
             if last:
+                visit.client_left |= failed and self._is_closed  # The app gave up the send because of it.
                 self._finish(failed or self._length.is_short, message)
         if kind == "http.response.start":
             self._length.declare(int(message["status"]), message.get("headers"))
