@@ -403,6 +403,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Open: some crashes do not show in existing metrics](uncaught-exception-is-a-goodbye.md)
 - [A node that had stopped counting its requests sealed zeros](uncounted-requests-sealed-as-zero.md)
 - [An edit that was undone before it took effect broke results for good](undone-edit-broke-results.md)
+- [An edit of a guardrail's unit turned `harmful` into "Ship it"](unit-edit-cleared-harm.md)
 - [One named client makes all unnamed ones pass for watched](unnamed-clients-pass-for-watched.md)
 - [Two caches' drivers with no names counted as one](unnamed-drivers-count-as-one.md)
 - [An unreadable experiment's rows were acknowledged and discarded](unreadable-experiment-drops-rows.md)
@@ -434,4 +435,5 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server with `--work-dir` forgot that it had had data](work-dir-forgets-data.md)
 - [The check of doors and owners lost 3,147 connections to a paused owner](workers-check-lost-connections.md)
 - [Workers never flipped again once their parent had run another program](workers-outlive-their-parent-s-exec.md)
+- [Two workers that started in one microsecond passed for one](workers-start-in-one-microsecond.md)
 - [Nodes that were a minute old hid the loss of half of traffic](young-nodes-hid-a-hang.md)

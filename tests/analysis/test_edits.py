@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from switchback.analysis.edits import could_flatter
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History, SetAside
@@ -187,6 +188,31 @@ def test_harm_that_stood_at_a_wider_margin_is_not_cleared_by_fading(harm, verdic
 
     margins = (Metric("lower", margin_percent=each) for each in (5, 30))
     assert with_wider_margin(cpu_ms, *margins).verdict == verdict
+
+
+@pytest.mark.parametrize(("level", "unit"), [(0.97, "share"), (97, "")])
+@pytest.mark.parametrize(("loss", "verdict"), [(0.006, "withheld"), (0, "better")])
+def test_harm_to_a_rate_of_successes_is_not_cleared_by_another_unit(level, unit, loss, verdict):
+    def rate(random, plan):
+        return level * random.normal(1 - loss * plan.arm, 0.002, (SLICES, 200))
+
+    found = with_wider_margin(rate, Metric("higher", unit="" if unit else "%"), Metric("higher", unit=unit))
+    assert found.verdict == verdict and "changed the unit of cpu_ms" in found.notes[0]
+
+
+def test_reading_a_counter_another_way_could_flatter():
+    added = Metric("lower", series="errors", per="requests", counter="added")
+    plans = (
+        replace(PLAN, metrics=LATENCY | {"error": each})
+        for each in (added, replace(added, counter="observed"))
+    )
+    assert could_flatter(*plans)
+
+
+def test_a_unit_that_is_only_shown_may_be_edited():
+    first = replace(PLAN, metrics=LATENCY)
+    found = answer(*edited(24, replace(PLAN, metrics={"latency_ms": Metric("lower", unit="ms")}), first))
+    assert (found.verdict, found.notes) == ("better", ())
 
 
 def test_harm_to_a_quantile_is_not_cleared_by_a_coarser_precision():

@@ -83,7 +83,8 @@ def _cuts_off(before: Experiment, after: Experiment) -> bool:
 
 def _made_of(metric: Metric) -> tuple[object, ...]:
     in_buckets = bool(metric.series and metric.quantiles)
-    return metric.ratio, metric.series, metric.per, metric.scale, metric.series_unit, metric.gauge, in_buckets
+    reading = metric.scale, metric.series_unit, metric.gauge, metric.counter
+    return metric.ratio, metric.series, metric.per, reading, in_buckets
 
 
 def _withheld(results: Results, worst: Verdict, reason: str) -> Results:
@@ -117,6 +118,8 @@ def _metric_changes(old: Metric, new: Metric) -> Iterator[str]:
         yield f"made {new.better} better for"
     if (old.margin, old.margin_percent) != (new.margin, new.margin_percent):
         yield "changed the margin of"
+    if old.better == new.better and old.rate_unit != new.rate_unit:
+        yield "changed the unit of"
     if _made_of(old)[:-1] != _made_of(new)[:-1]:
         yield "redefined"
     if set(old.quantiles) - set(new.quantiles):

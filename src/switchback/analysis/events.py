@@ -56,7 +56,7 @@ class Events:
     def ceiling(self) -> float | None:
         """For a rate of successes: its value if none failed, which is 1 or 100."""
         metric, histograms, tried = self._series.metric, self._series.histograms, self.trials > 0
-        may_be_a_rate = self.are_shares or metric.unit in ("", "%")
+        may_be_a_rate = self.are_shares or metric.rate_unit is not None
         if not (metric.better == "higher" and may_be_a_rate and tried.any()):
             return None
         # A few stray values make it no less a rate.

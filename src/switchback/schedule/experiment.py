@@ -62,8 +62,13 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
 
     @property
     def series_unit(self) -> str:
-        """That to which agents convert its series. Any other metric's unit is only shown."""
+        """That to which agents convert its series. Any other metric's values are left as they are."""
         return self.unit if self.series else ""
+
+    @property
+    def rate_unit(self) -> str | None:
+        """Its unit, if that lets its fractions be a rate of successes, which is judged by its failures."""
+        return self.unit if self.better == "higher" and self.unit in ("", "%") else None
 
     def unmatched_name(self, name: str) -> str:
         """The metric that marks a ratio's measurements from a source that lacked one of its series."""
