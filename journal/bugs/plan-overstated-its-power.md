@@ -10,6 +10,9 @@ A rehearsal also has no effect, so it never meets `hidden_effect`, which only ta
 **Fix.** A history must be as long as four holds. From two days the power was 23% and 85%, on two histories. From four it was 73% and 85%, and from seven 88% and 95% (40 runs each).
 We weighed carrying one day's wander forward as a random walk, but one day cannot tell it from the daily cycle.
 
+A model tester of the clients then gave one cluster a week, and three with 75% of the traffic a day. That passed for a week, and had 5% to 42%. So history starts once clusters with
+nine tenths of the traffic have begun. Waiting for all of them would let any tiny new cluster block a plan.
+
 Each rehearsed run now asks `hidden_effect` for the smallest estimate that it would leave standing, on the unmerged clusters.
 
 | Empty blocks | Smallest effect | Power, of 40 runs |

@@ -21,6 +21,8 @@ from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.experiment import DEFAULT_COIN
 from switchback.schedule.rules import MAX_BLOCKS, MAX_DURATION_US
 
+BEGUN_SHARE = 0.9
+"""Of the traffic. History starts once clusters with so much of it have begun."""
 FIRST_GUESS_PAIRS = 48
 FIRST_GUESS_HORIZONS = 14
 """Without `settles_within`, the search starts from a run this many times as long as the time to settle."""
@@ -114,10 +116,14 @@ class _Planner:
                 f"quantile hide {question.resolution:.3g}. Give its source finer buckets."
             )
         self._counts, self._sums, self._row_us, self._question = counts, sums, row_us, question
-        self._past = Past(counts, sums, row_us, question.block_us, question.washout_us, question.measured_us)
-        # A cluster that is new is no quieter for that.
-        rates = ratio(counts.sum(axis=1), np.maximum.accumulate(counts > 0, axis=1).sum(axis=1))
+        # A cluster that is new is no quieter for that, and the time before it does not show its noise.
+        begun = np.maximum.accumulate(counts > 0, axis=1)
+        rates = ratio(counts.sum(axis=1), begun.sum(axis=1))
         self._shares = ratio(rates, np.asarray(rates.sum()))
+        early = int((self._shares @ begun < BEGUN_SHARE).sum())
+        kept = slice(early - early % max(2 * question.block_us // row_us, 1), None)
+        lengths_us = question.block_us, question.washout_us, question.measured_us
+        self._past = Past(counts[:, kept], sums[:, kept], row_us, *lengths_us)
         self._rehearsed: Callable[[int], Rehearsal] = cache(
             lambda pairs: self._past.rehearse(self._design(pairs)).hiding(question.resolution)
         )

@@ -37,6 +37,7 @@ RAMP_FORGOTTEN_PAIRS = 24
 """From here on, a fleet that flips as one is rehearsed as one cluster."""
 FREEDOM_A_HOLD, FREEDOM_A_PAIR = 1.0, 0.25
 """How well history knows its own noise: over days for holds, and between blocks for short pairs."""
+_NEW_CLUSTERS = "History counts only from when nearly all of the traffic's clusters are in it."
 
 
 @dataclasses.dataclass(frozen=True)
@@ -106,7 +107,8 @@ class Past:
         if (whole := int((seen[:, 0::2] & seen[:, 1::2]).any(axis=0).sum())) < MIN_PAIRS:
             raise InputError(
                 f"The history holds {whole} pairs of {format_duration(block_us)} blocks, "
-                f"and a plan needs {MIN_PAIRS}. Give more history: a week shows the noise well."
+                f"and a plan needs {MIN_PAIRS}. Give more history: a week shows the noise well. "
+                + _NEW_CLUSTERS
             )
         self._has_gaps = not seen.all()
         self._day_pairs = UNITS_US["d"] / (2 * block_us)
@@ -166,7 +168,8 @@ class Past:
             raise InputError(
                 f"A history of {format_duration(blocks * design.block_us)} cannot show how the metric "
                 f"wanders from one hold to the next. Plan from {format_duration(needed * design.block_us)} "
-                "or more, or give --settles-within if you know that the change settles sooner."
+                "or more, or give --settles-within if you know that the change settles sooner. "
+                + _NEW_CLUSTERS
             )
 
     def _coarser(self, planned: Design) -> Design:

@@ -261,12 +261,12 @@ def _from_totals(totals: TotalsView) -> _Past:
     if first == end and not busy:
         raise InputError(
             f"The servers have too little history yet: not one whole {format_duration(step_us)}. "
-            "Let the nodes record for a day or more."
+            "Let the nodes record for five days."
         )
     if first == end:
         raise InputError(
             f"The servers have no {format_duration(step_us)} of history in which none of these clusters had "
-            "an experiment. Let the nodes record for a day or more, or choose clusters with --cluster."
+            "an experiment. Let the nodes record for five days, or choose clusters with --cluster."
         )
     when = f"{format_second(start_us + first * step_us)} to {format_second(start_us + end * step_us)}"
     advice = f"This history runs from {when}. {_DEFAULT_ADVICE}"
