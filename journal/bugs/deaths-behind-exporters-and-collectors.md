@@ -15,7 +15,7 @@ if its own connection broke too.
 A model tester of the fix found that a bare `up` on Prometheus's `/federate` was still ignored. It is heeded if it has an `instance` label, which an app's own has not.
 
 A process with only gauges has died if a connection that it had kept breaks, and its next export is late. A job that has exported only once is named `uncertain` for 2 s if its connection closes within that time.
-It has died if its service exports so often that any crash would do that, or if its series were old enough for its timer to be due. Its blocks still wait for three intervals. The rule first covered three exports, and a model tester showed that it hid a crash after the third. One just after the first is still no death if its series began late, since Python dates
+It has died if its service exports so often that any crash would do that, or if its series were just old enough for that service's timer to be due. Its blocks still wait for three intervals. The rule first covered three exports, and a model tester showed that it hid a crash after the third. One just after the first is still no death if its series began late, since Python dates
 a series from its first use. To call each a death would withhold every fleet of short jobs.
 
 **Behind a Collector no fix is possible,** since only times are left. Each case has an expected failure.

@@ -10,6 +10,8 @@ a sum of 0. The stock Python client did the same after one observation of 1.8e19
 **Fix.** Each series' increase is compared with its own buckets. If they are off by over a tenth of the source's sum in all, the source's values in that interval are invalid and named.
 The tenth is for clients that read the sum a moment after the buckets. An increase of under ten observations is judged if its sum stood still, or once ten have come that way and the source's signed errors add up to a tenth of all its sums.
 A sum that is merely early or late cancels there. Among a source's first nine such values the errors must add up to half. A tenth was tried there too, and made 21 of a healthy cache's 63 values invalid.
+The half was simulated at its worst: one series, one lognormal value a reading, octave buckets, and a sum that is always one value behind. In 2,000 sources it made 0.08 values
+of each invalid at a sigma of 0.3, and 1.2 at a sigma of 1, once in the source's life. That is the price of not believing nine wrong ones.
 The first fix judged each series alone, and a model tester found that redis_exporter's own `INFO` call, whose sum is one call behind, then made a healthy cache invalid.
 The lowest bucket has no floor, since a histogram may observe negative values, unless the sum has not moved at all.
 

@@ -215,6 +215,42 @@ def test_a_process_that_only_misses_a_scrape_of_a_federating_prometheus_has_not_
     assert not federated(lambda at_s: {"b": -9} | ({} if at_s == 45 else {"a": -50})).unread
 
 
+def returns_to_a_federated_page(away_s, up_meanwhile, has_up=True):
+    """Replica a is away from 30 s on, and a new process then has its name."""
+    bench = Bench(ratio("m", "asked", "asked"))
+    for at_s in range(0, 300, 15):
+        samples = []
+        for each, start_s in ("b", -9), ("a", -50 if at_s < 30 else 25 + away_s):
+            if start_s < at_s:
+                samples += [
+                    ("asked", each, at_s - start_s),
+                    ("process_start_time_seconds", each, T + start_s),
+                ]
+            if has_up and (up := 1 if start_s < at_s else up_meanwhile) is not None:
+                samples.append(("up", each, up))
+        lines = (
+            f'{name}{{instance="{each}",job="app"}} {n} {us(at_s) // 1000}\n' for name, each, n in samples
+        )
+        bench.scrape(at_s, "".join(lines))
+    return bench.settle()
+
+
+@pytest.mark.parametrize(
+    "has_up", [True, pytest.param(False, marks=same_bytes_as("a crash and a slow restart"))]
+)
+def test_a_federated_replica_that_is_scaled_in_and_later_out_under_its_name_has_not_died(has_up):
+    assert not returns_to_a_federated_page(120, None, has_up).unread
+
+
+@pytest.mark.parametrize(
+    ("away_s", "up_meanwhile", "has_up"),
+    [(45, None, True), (120, 0, True), (120, None, False)],
+    ids=["replaced within a minute", "listed and down", "no up"],
+)
+def test_a_federated_replica_that_is_not_shown_to_be_scaled_in_has_died(away_s, up_meanwhile, has_up):
+    assert returns_to_a_federated_page(away_s, up_meanwhile, has_up).unread
+
+
 def test_another_job_on_its_instance_does_not_hide_a_restart():
     bench = Bench(ratio("m", "asked", "asked"))
     for at_s in 0, 10:
@@ -255,6 +291,14 @@ def test_a_process_that_is_killed_just_after_its_first_export_has_died(first_use
     bench.cadence = Cadence(deque([15 * S] * 9))
     bench.export(counter("asked", (first_used_s, 15, 100)), **ID)
     assert bench.cadence.ending(0) == "unread"
+
+
+@pytest.mark.parametrize(("lasted_s", "peers_every_s"), [(60, None), (250, None), (40, 15)])
+def test_a_job_that_outlasts_the_usual_interval_before_its_only_export_has_not_died(lasted_s, peers_every_s):
+    bench = Bench(ratio("m", "asked", "asked"))
+    bench.cadence = Cadence(deque([peers_every_s * S] * 9 if peers_every_s else []))
+    bench.export(counter("asked", (0, lasted_s, 100)), **ID)
+    assert bench.cadence.ending(0) == "exited"
 
 
 def test_a_process_that_exits_just_after_its_only_export_is_named_until_then(line):  # noqa: F811

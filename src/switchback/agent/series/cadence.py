@@ -146,9 +146,11 @@ class Cadence:
 
     @property
     def _may_be_a_job(self) -> bool:
-        """It has exported once, and its series were too young then to show that its timer was due."""
-        every_us = statistics.median_high(self._peers_us) if self._peers_us else self.every_us
-        return not self._gaps_us and max(self._age_us, EXIT_WITHIN_US) + EXIT_WITHIN_US < every_us
+        """It has exported once, and the pace of its service does not show that its timer was then due."""
+        if self._gaps_us or not self._peers_us:
+            return not self._gaps_us
+        every_us = statistics.median_high(self._peers_us)
+        return every_us > 2 * EXIT_WITHIN_US and abs(self._age_us - every_us) > EXIT_WITHIN_US
 
     @property
     def may_idle(self) -> bool:

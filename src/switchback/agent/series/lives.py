@@ -3,7 +3,8 @@
 from collections import deque
 from typing import Literal
 
-from switchback.agent.series.points import CLOCK_SLACK_US, MEMORY, Page, Reading
+from switchback.agent.series.points import CLOCK_SLACK_US, MEMORY, UP, Page, Reading
+from switchback.agent.series.turnover import REPLACED_WITHIN_US
 from switchback.spans import Span
 from switchback.wire.series import is_same_start
 
@@ -23,6 +24,8 @@ class Lives:
         self._starts_us: dict[tuple[str, str], int] = {}
         self._absences: dict[tuple[str, str], int] = {}
         """The pages in a row that have lacked each. A process that has crashed misses some."""
+        self._unlisted_us: dict[tuple[str, str], int | None] = {}
+        """For those that have had an `up`, since when the pages have lacked it. A crash leaves it there, as 0."""
         self._servers: deque[str] = deque(maxlen=MEMORY)
 
     def see(self, reading: Reading, read_us: int) -> Change | None:
@@ -31,6 +34,7 @@ class Lives:
         self.is_anonymous = reading.whole and reading.page.is_anonymous
         change: Change | None = None
         self._see_instances(reading.page.starts_us)
+        self._forget_scaled_in(reading)
         if reading.page.starts_us:
             change = "restarted" if self.restarted else None
         elif started_us and self._started_us and not is_same_start(started_us, self._started_us):
@@ -53,6 +57,16 @@ class Lives:
         self._absences = {each: self._absences.get(each, 0) + 1 for each in absent}
         self._starts_us = {each: before_us[each] for each in absent if self._absences[each] < MEMORY}
         self._starts_us |= starts_us
+
+    def _forget_scaled_in(self, reading: Reading) -> None:
+        """As in `turnover`, one that leaves the list and is not soon replaced has not died."""
+        ups = (dict(each.labels) for each in reading.page.ups if self._starts_us and each.name == UP.name)
+        listed = {(labels.get("instance", ""), labels.get("job", "")) for labels in ups}
+        before_us, self._unlisted_us = self._unlisted_us, dict.fromkeys(listed & self._starts_us.keys())
+        for each in (before_us.keys() - listed) & self._absences.keys() & self._starts_us.keys():
+            since_us = self._unlisted_us[each] = before_us[each] or reading.low_us
+            if reading.low_us - since_us > REPLACED_WITHIN_US:
+                del self._starts_us[each]
 
 
 class Starts:
