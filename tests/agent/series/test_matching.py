@@ -7,8 +7,10 @@ from switchback.ledger.records import Join
 from switchback.schedule.selectors import matches, parse_selectors
 from switchback.server.results.sources import troubles_of
 from switchback.wire.series import SeriesRule
-from tests.agent.series.meters import ERROR, MS, Bench, T, counter, gauge, level, ratio, request
+from tests.agent.series.meters import ERROR, MS, Bench, S, T, counter, gauge, level, ratio, request, us
 from tests.agent.series.test_copies import ID, line, port  # noqa: F401
+from tests.agent.series.test_increases import ONE
+from tests.agent.series.test_outages import experiment
 from tests.ledger.test_ports import Driver, saying, uncertain_in
 from tests.ledger.test_ports import us as ledger_us
 
@@ -240,6 +242,27 @@ def test_a_numerator_that_a_deploy_has_renamed_is_no_zero(keeps_its_address):
     for at_s in range(10, 100):
         bench.scrape(at_s, f"asked {at_s}\nfailures {at_s}", 5.5)
     assert bench.included("m.unmatched")[0] == bench.included("m")[0] > 0
+
+
+@pytest.mark.parametrize("is_refused", [True, False], ids=["refused", "silent"])
+def test_a_target_that_is_still_listed_vouches_for_a_name_only_while_it_answers(is_refused):
+    old, new = (Bench(ratio("m", "errors", "asked"), peers=peers) for peers in [Peers()] * 2)
+    for at_s in range(0, 300, 10):
+        if 50 <= at_s < 190:
+            old.meter.note_refusal(us(at_s)) if is_refused else old.meter.note_silence(us(at_s), 30 * S)
+        else:
+            old.scrape(at_s, "asked 5\nerrors 1", -50.5)
+        new.scrape(at_s, f"asked {at_s}\nfailures {at_s}", -5.5)
+    assert new.included("m.unmatched", 1)[0] == new.included("m", 1)[0] - 10 > 0
+    assert new.included("m", 2)[0] and not new.included("m.unmatched", 2)[0]
+
+
+def test_a_target_that_has_passed_to_another_agent_vouches_for_no_name(line):  # noqa: F811
+    line.grant(source := line.source(), granted := experiment("e", ONE, 0, 90))
+    line.scrape(source, 5, is_answered=True)
+    assert any(line.sources.peers.possible.values())
+    line.grant(source, granted, uncounted_from_us=None)
+    assert not any(line.sources.peers.possible.values())
 
 
 def test_an_attribute_that_a_deploy_under_one_id_has_renamed_is_no_zero():

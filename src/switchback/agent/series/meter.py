@@ -152,11 +152,13 @@ class Meter:
             self._matching.see(page, rules, reading.whole)
 
     def forget_process(self) -> None:
+        """A process vouches for the names of a ratio only while it is being read."""
         self._matching.forget()
         self._matched.clear()
 
     def note_refusal(self, at_us: int) -> None:
         """Nothing listens at its address. One that has never answered may only be starting."""
+        self.forget_process()
         self.increases.lives.was_refused = True
         self._levels.interrupt(at_us)
         if read_us := self.increases.read_us:
@@ -164,6 +166,7 @@ class Meter:
 
     def note_silence(self, at_us: int, patience_us: int) -> None:
         """It has failed to answer in some other way."""
+        self.forget_process()
         since_us = self.increases.read_us or at_us
         self._silence = self._silence or (since_us, since_us + patience_us)
 

@@ -126,6 +126,8 @@ class Source(AgentStream):
         if self.spool.origin.role == "reader":
             self.meter = self.meter or Meter(0, 0, 0, Peers())
         elif grant.uncounted_from_us is None:
+            if self.meter:
+                self.meter.forget_process()
             self.meter = None
         elif lapsed:  # Another agent may have owned it in between.
             self._begin(max(grant.uncounted_from_us, self._watermark_us if self._ever_owned else 0))
