@@ -1,9 +1,17 @@
-# A named client that is killed with its agent is no death (open)
+# A named client that was killed with its agent was no death
 
 **Found by** a model tester of the core.
 
 **How it showed.** Eight such kills gave no death, and nobody was `unwatched`. The agent's own lost spans still withheld the verdict.
 
-**Cause,** from reading. An agent hands its clients' names over only at an orderly stop.
+**Cause.** An agent handed its clients' names over only at an orderly stop. Each handover also dated them anew, by that stop.
 
-**Fix and test.** None yet.
+**Fix.** Each watched client has a file in the agent's folder, which is dated before each of its calls is answered, and removed when it closes or is reported dead.
+The next agent takes over those of the last five minutes, however the last one ended, and gives each 15 s to call.
+
+One file of all the names would be rewritten for each new client, which is quadratic. Dating it by the agent's last look, up to a second early,
+would put a crash at a flip in the block before.
+
+**Cost.** Three system calls for each call of a named client. Nothing is synced, so a power cut can lose the last seconds' changes, in a span that is named `lost`.
+
+**Test.** `test_a_client_that_is_killed_with_its_agent_is_a_death_at_its_last_sign_of_life`, and those beside it.

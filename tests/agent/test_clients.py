@@ -11,7 +11,7 @@ import pytest
 
 from switchback.agent.apps import clients, port
 from switchback.agent.apps.clients import SILENCE_US, Clients
-from switchback.agent.apps.handover import hand_over_clients, take_over_clients
+from switchback.agent.apps.handover import keep_clients
 from switchback.agent.apps.measurements import Measurement, RecordCall, Sorted, sort_out
 from switchback.agent.shipper import Shipper, _to_spool
 from switchback.agent.stream import open_stream
@@ -64,21 +64,61 @@ def test_blocks_wait_for_a_client_until_its_backlog_is_sent(monkeypatch):
     assert [lag_after(*each) for each in calls] == [0, 10, 11, 0, 30, 0]
 
 
+class Keeper:
+    """The clients of an agent that starts in this folder, and is never told to stop."""
+
+    def __init__(self, folder, second):
+        self.second, self.clients = second, Clients()
+        clock = SimpleNamespace(
+            monotonic_us=lambda: self.second * S, wall_us=lambda: (9000 + self.second) * S
+        )
+        keep_clients(folder, self.clients, clock)
+
+    def hear(self, second, *names, **how):
+        self.second = second
+        for name in names:
+            self.clients.hear(name, second * S, **how)
+
+    def dead(self, until_s):
+        return [
+            (each.node, each.alive_us // S) for each in look_until(self.clients, self.second * S, until_s * S)
+        ]
+
+
 @pytest.mark.parametrize(("away_s", "dead"), [(2, ["crashed"]), (3600, [])])
 def test_a_restarted_agent_tells_of_the_clients_that_do_not_come_back(tmp_path, away_s, dead):
-    def clock(second):
-        return SimpleNamespace(monotonic_us=lambda: second * S, wall_us=lambda: second * S)
+    Keeper(tmp_path, 90).hear(99, "crashed", "closes")
+    second = Keeper(tmp_path, 100 + away_s)
+    second.clients.forget("closes")
+    assert second.dead(130 + away_s) == [(name, 99) for name in dead]
+    assert not Keeper(tmp_path, 131 + away_s).clients.names and not list(tmp_path.glob("*/*"))
 
-    first, second, third = Clients(), Clients(), Clients()
-    for name in "crashed", "closes":
-        first.hear(name, 99 * S)
-    hand_over_clients(tmp_path, first, clock(100))
-    for each in second, third:
-        take_over_clients(tmp_path, each, clock(100 + away_s))
-    second.forget("closes")
-    deaths = look_until(second, (100 + away_s) * S, (130 + away_s) * S)
-    assert [(each.node, each.alive_us) for each in deaths] == [(name, 100 * S) for name in dead]
-    assert not third.names
+
+@pytest.mark.parametrize("name", ["web", "../a/b\r\n", "\u00e9" * 128], ids=["plain", "a path", "long"])
+def test_a_client_that_is_killed_with_its_agent_is_a_death_at_its_last_sign_of_life(tmp_path, name):
+    first = Keeper(tmp_path, 90)
+    first.hear(95, name, "closed")
+    first.hear(96, "guest", as_guest=True)
+    first.clients.forget("closed")
+    first.second = 99
+    first.clients.note_alive(name, 99 * S)
+    assert not Keeper(tmp_path, 101).dead(110), "it is killed too, before the silence is long enough"
+    assert Keeper(tmp_path, 111).dead(140) == [(name, 99)]
+
+
+def test_each_client_that_is_taken_over_has_the_whole_silence_to_call_again(tmp_path):
+    first = Keeper(tmp_path, 80)
+    for second in range(80, 100):
+        first.hear(second, str(second))
+    assert not Keeper(tmp_path, 200).dead(200 + SILENCE_US // S - 1)
+
+
+def test_a_client_that_a_full_disk_could_not_keep_is_kept_at_its_next_call(tmp_path):
+    (first := Keeper(tmp_path, 90)).hear(91, "idle", "calls")
+    for path in tmp_path.glob("*/*"):
+        path.write_bytes(b"")
+    first.hear(92, "calls")
+    assert Keeper(tmp_path, 93).clients.names == ["calls"]
 
 
 @pytest.mark.parametrize("has_closed", [False, True])

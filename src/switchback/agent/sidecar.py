@@ -15,7 +15,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from switchback.agent.apps.handover import hand_over_clients, take_over_clients
+from switchback.agent.apps.handover import keep_clients
 from switchback.agent.apps.port import Port
 from switchback.agent.apps.receipts import Receipts
 from switchback.agent.apps.signed_stamps import Signer, signing_key
@@ -169,7 +169,7 @@ async def _serve(
             opened, observer, stream, state_dir, watch, membership, options.poll_us, link_config.clock
         )
     shipper = Shipper(stream, folder.path, observer, receipts)
-    take_over_clients(state_dir.path, shipper.clients, link_config.clock)
+    keep_clients(state_dir.path, shipper.clients, link_config.clock)
     signer = Signer(signing_key(options.cluster, options.config.node_token))
     port = Port(stream, shipper, signer, link_config.clock)
     drives = tuple(opened.settings) if isinstance(driver, Driver) else ()
@@ -209,7 +209,6 @@ async def _serve(
             await asyncio.gather(*reading)
             shipper.stop()
             await shipping
-            hand_over_clients(state_dir.path, shipper.clients, link_config.clock)
             for chore in chores:
                 chore.cancel()
             if not await stream.close(sending, CLOSE_TIMEOUT_S):

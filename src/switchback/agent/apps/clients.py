@@ -9,6 +9,7 @@ silence is no death here.
 """
 
 from collections import OrderedDict
+from collections.abc import Callable
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
@@ -34,6 +35,8 @@ class _Heard(NamedTuple):
 class Clients:
     def __init__(self) -> None:
         self.has_had_any = False
+        self.on_news: Callable[[str, bool], None] = lambda _name, _is_watched: None
+        """For each sign of life of a client that it watches, and for each client that it forgets."""
         self._heard: OrderedDict[str, _Heard] = OrderedDict()
         """The longest silent is first."""
         self._caught_up_us: OrderedDict[str, int] = OrderedDict()
@@ -54,6 +57,14 @@ class Clients:
             now_us, self._listen_until(now_us), is_guest, last.asked if last else set()
         )
         self._caught_up_us.setdefault(name, now_us)
+        if not is_guest:
+            self.on_news(name, True)
+
+    def inherit(self, name: str, alive_us: int, now_us: int) -> None:
+        """From the last agent, the longest silent first. Its silence counts only from now."""
+        self.has_had_any = True
+        self._heard[name] = _Heard(alive_us, self._listen_until(now_us), False, set())
+        self._caught_up_us[name] = alive_us
 
     def note_caught_up(self, name: str, now_us: int) -> None:
         """A call of its that was not overdue is in the spool."""
@@ -63,6 +74,7 @@ class Clients:
     def forget(self, name: str) -> None:
         self._heard.pop(name, None)
         self._caught_up_us.pop(name, None)
+        self.on_news(name, False)
 
     def note_alive(self, name: str, now_us: int) -> None:
         """Only a record call makes a client known."""

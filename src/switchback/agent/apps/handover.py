@@ -1,30 +1,51 @@
-"""An agent that stops leaves its named clients to the next, since one may have died a moment before."""
+"""An agent leaves its named clients to the next, since one may have died with it, or a moment before.
+
+A killed agent has no last word. So each client has a file for as long as it is watched, which is dated by its
+last sign of life before that is answered.
+"""
 
 import contextlib
+import os
+from functools import partial
 from pathlib import Path
 
-import msgspec
+from blake3 import blake3
 
 from switchback.agent.apps.clients import MAX_CLIENTS, Clients
 from switchback.clock import SECOND_US, Clock
-from switchback.wire.limits import Label
 
 KEPT_US = 300 * SECOND_US
 """No death is dated before its agent began, so after this it would fall in a block that it has no tie to."""
-_NAME = "clients.json"
 
 
-def hand_over_clients(folder: Path, clients: Clients, clock: Clock) -> None:
-    if names := clients.names:
+def keep_clients(state_dir: Path, clients: Clients, clock: Clock) -> None:
+    """Take over those of the last agent, and leave all for the next."""
+    folder, now_us, wall_us, left = state_dir / "clients", clock.monotonic_us(), clock.wall_us(), []
+    for path in list(folder.glob("*")):
         with contextlib.suppress(OSError):
-            (folder / _NAME).write_bytes(msgspec.json.encode((clock.wall_us(), names)))
+            name = path.read_bytes().decode(errors="replace")
+            silent_us = wall_us - path.stat().st_mtime_ns // 1000
+            if path == _file_of(folder, name) and 0 <= silent_us <= KEPT_US:
+                left.append((max(0, now_us - silent_us), name))
+            else:
+                path.unlink()
+    for alive_us, name in sorted(left)[-MAX_CLIENTS:]:
+        clients.inherit(name, alive_us, now_us)
+    clients.on_news = partial(_note, folder, clock)
 
 
-def take_over_clients(folder: Path, clients: Clients, clock: Clock) -> None:
-    with contextlib.suppress(OSError, ValueError):
-        stopped_us, names = msgspec.json.decode((folder / _NAME).read_bytes(), type=tuple[int, list[Label]])
-        (folder / _NAME).unlink()
-        if 0 <= (away_us := clock.wall_us() - stopped_us) <= KEPT_US:
-            alive_us = max(0, clock.monotonic_us() - away_us)
-            for name in names[:MAX_CLIENTS]:
-                clients.hear(name, alive_us)
+def _note(folder: Path, clock: Clock, name: str, is_watched: bool) -> None:
+    """What the disk refuses is tried again at the client's next call."""
+    path, now_ns = _file_of(folder, name), 1000 * clock.wall_us()
+    with contextlib.suppress(OSError):
+        if not is_watched:
+            path.unlink()
+            return
+        if not (path.exists() and path.stat().st_size):
+            folder.mkdir(exist_ok=True)
+            path.write_bytes(name.encode())
+        os.utime(path, ns=(now_ns, now_ns))
+
+
+def _file_of(folder: Path, name: str) -> Path:
+    return folder / blake3(name.encode()).hexdigest(16)

@@ -25,7 +25,7 @@ class Lives:
         self._absences: dict[tuple[str, str], int] = {}
         """The pages in a row that have lacked each. A process that has crashed misses some."""
         self._unlisted_us: dict[tuple[str, str], int | None] = {}
-        """For those that have had an `up`, since when the pages have lacked it. A crash leaves it there, as 0."""
+        """For those that have had an `up`, since when pages have lacked it. A crash leaves it there, as 0."""
         self._servers: deque[str] = deque(maxlen=MEMORY)
 
     def see(self, reading: Reading, read_us: int) -> Change | None:
