@@ -1,19 +1,18 @@
 # After a jump ahead, `halt` exited with 0 over a cut-off node on treatment
 
-**The fix below, 1d271828, is not shipped.** It gave `routes` an argument that `test_set_back.py` does not pass.
-
 **Found by** a model tester of the operator's tools.
 
 **How it showed.** Fleet time was 20 minutes behind, and `halt` named a cut-off node. After `clock --accept` it exited with 0. The node served 596 requests on treatment in the next 20 s.
+A jump past a planned end hid such a node too.
 
-**Cause.** Servers date the end of a lease in fleet time, which jumped. A cut-off node counts it on its own clock, which did not.
+**Cause.** Servers date the end of a lease, and of an experiment, in fleet time, which jumped. A cut-off node counts both on its own clock, which did not.
 
-**Fix.** `clock --accept` refuses a jump ahead while a halt is unconfirmed and its leases run. `create` already made none before then. So the jump can wait for one lease, unless the node is marked gone.
+**Fix.** Before a jump, each experiment that is not over notes in its history when the last lease from before the jump runs out. Until then its end is not taken on the servers' word.
+A node is named, and stays on the roster, unless it has a receipt for the halt, or its watermark shows that its own clock has passed the end. The number of blocks does not change.
 
-**What was not done.** Moving the end of the leases with the jump would change how many blocks a halted experiment has, and needs a new stored field.
+**What was tried first.** 1d271828 refused the jump while a halt was unconfirmed. That left out planned ends, and a halt just after the jump. Refusing a jump for any silent node would
+miss one that had only just been cut off, and a large fleet always has one.
 
-**Still open.** A jump can bring a running experiment's planned end forward. A cut-off node then follows its schedule until that end comes on its own clock, or its lease ends, while `halt` says that the experiment has finished. Nodes give no receipt for a jump or a planned end. Refusing every such jump would undo the documented way to skip blocks. No fix was built. Halting before the jump avoids it.
+**Cost.** One more field in a history, and one write for each live experiment before a jump. A server of 0.6.0 drops the field if it writes that history.
 
-**Not traced.** In 3 of 20 runs of a test on real processes, the first `halt` exited with 0 over a frozen node, before any jump. Each came in block 0, just after the node froze and the server's wall clock stepped a day ahead. That test is not in the suite.
-
-**Test.** `test_time_jumps_ahead_only_once_a_halt_is_confirmed_or_its_leases_have_ended`, in `tests/reports/test_receipts.py`, and the expected failure `test_a_cut_off_node_is_named_after_a_jump_past_the_planned_end`, in `tests/halting/test_jump_ahead.py`.
+**Test.** `test_a_cut_off_node_is_named_after_a_jump_past_the_planned_end` in `tests/halting/test_jump_ahead.py`, and `test_status_names_a_node_that_missed_a_jump_past_the_planned_end`.

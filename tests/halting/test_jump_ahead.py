@@ -1,57 +1,76 @@
-"""A jump of fleet time ends no lease of a node that is cut off."""
+"""A jump of fleet time ends no lease of a node that is cut off, whose clock did not jump."""
 
-import signal
-import subprocess
-import sys
+import asyncio
 
 import pytest
 
-from switchback.cli.client import Client
-from tests.backup.test_restore import CLUSTERS
-from tests.fleet.test_live import create
-from tests.waiting import strike, until
-from verification.harness.wall_clock import WallClock
+from switchback.server.results.exposure import exposures
+from switchback.server.results.reach import is_leased, reach_of
+from tests.schedule.world import S
+from tests.server.clients import CLUSTER
+from tests.server.test_half_failed import serving
+from tests.server.test_set_back import accept
+from verification.simulation.loop import simulated
 
-NODE = f"""
-import switchback, time
-node = switchback.connect({CLUSTERS[0]!r}, name="far", spool_dir="spool")
-while not (request := node.begin()).stamps:
+LEASE_S = 300
+DAY_S = 86_400
+
+
+def named(world):
+    """What `halt` would say now."""
+    (core,) = (each for each in world.install.owner(CLUSTER).server.owners.values() if each.shards)
+    history, now_us = core.catalog.history("alpha"), core.time.now().middle_us
+    reach = reach_of(core.shards[CLUSTER], [history] * is_leased(history, now_us))
+    return [each.name for each in exposures(history, [], [reach], [], now_us)]
+
+
+def is_confirmed(node):
+    request = node._source.begin()
     request.discard()
-    time.sleep(0.1)
-request.record(hit=1)
-print(node.flush(60), flush=True)
-time.sleep(600)
-"""
+    return any(stamp.status.name == "CONFIRMED" for stamp in request.stamps)
 
 
-def behind_s():
-    return Client().get("/v1/clock")["by_us"] / 1e6
+async def cut_off_in_a_run(**fields):
+    world = await serving(1, nodes=2, block_us=60 * S, lease_us=LEASE_S * S, **fields)
+    far = world.nodes[0]
+    return world, far, world.network.cut(far.place, "")
 
 
-@pytest.fixture
-def silent_node(install, tmp_path, monkeypatch):
-    """It has a grant for `e`. Fleet time is then a day behind the server's wall clock."""
-    wall = WallClock(tmp_path / "wall")
-    with monkeypatch.context() as patch:
-        for name, value in wall.environment.items():
-            patch.setenv(name, value)
-        install.up(1)
-    create("e", {"policy": "lru"}, {"policy": "lfu"}, blocks=600)
-    with subprocess.Popen([sys.executable, "-c", NODE], cwd=tmp_path, stdout=subprocess.PIPE) as node:
-        try:
-            if node.stdout.readline() != b"True\n":
-                pytest.fail("The node has no grant.")
-            strike(node, signal.SIGSTOP)
-            wall.set(86_400)
-            until(lambda: behind_s() > 86_000)
-            yield node
-        finally:
-            node.kill()
+@pytest.mark.parametrize(
+    ("halt", "jumps_s"),
+    [
+        ("before", [1200]),
+        ("before", [DAY_S, DAY_S]),
+        ("after", [3550]),
+        ("never", [3550]),
+        ("never", [DAY_S]),
+        ("never", [DAY_S, DAY_S]),
+    ],
+)
+@pytest.mark.parametrize("heals", [False, True])
+@simulated
+async def test_a_cut_off_node_is_named_after_a_jump_past_the_planned_end(halt, jumps_s, heals, monkeypatch):
+    world, far, heal = await cut_off_in_a_run()
+    if halt == "before":
+        await world.users.halt("alpha")
+    for by_s in jumps_s:
+        await accept(world, by_s * S, monkeypatch)
+        await asyncio.sleep(15)
+    if halt == "after":
+        await world.users.halt("alpha")
+    await asyncio.sleep(150)
+    assert is_confirmed(far) and named(world) == [far.spool.origin.node]
+    if heals:
+        heal()
+    await asyncio.sleep(30 if heals else LEASE_S)
+    assert not is_confirmed(far) and named(world) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nodes give no receipt for a planned end.")
-def test_a_cut_off_node_is_named_after_a_jump_past_the_planned_end(silent_node, cli):
-    if cli("clock", "--accept", check=False).returncode == 0:
-        until(lambda: abs(behind_s()) < 1)
-    halted = cli("halt", "e", check=False)
-    assert "(far)" in halted.stdout + halted.stderr
+@simulated
+async def test_a_jump_names_nobody_for_an_experiment_that_was_over(monkeypatch):
+    world, far, _ = await cut_off_in_a_run(blocks=2)
+    await asyncio.sleep(125)
+    await accept(world, DAY_S * S, monkeypatch)
+    for _ in range(20):
+        assert not is_confirmed(far) and named(world) == []
+        await asyncio.sleep(1)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from switchback.clock import Interval
 from switchback.ledger.roster import Roster, RosterEntry
-from switchback.schedule.changes import create, end_by_restore, halt
+from switchback.schedule.changes import create, end_by_restore, halt, jump_ahead
 from switchback.server.catalog.restore_state import Restoration
 from switchback.server.results.exposure import exposures
 from switchback.server.results.halted import of_ends, of_halts, of_lost_experiments
@@ -27,8 +27,8 @@ def halted_now(start_s=-100):
 
 
 def owing(roster, at_us=NOW + 30 * S):
-    state = SimpleNamespace(roster=roster, callbacks=SimpleNamespace(live={}), at_us=at_us)
-    return unheard_in(state, "e", NOW, lambda _: ()).count
+    state = SimpleNamespace(cluster="a", roster=roster, callbacks=SimpleNamespace(live={}), at_us=at_us)
+    return unheard_in(state, halted_now(), NOW, lambda _: ()).count
 
 
 @pytest.mark.parametrize("heard_s", [-200, -30, 0.5, 3])
@@ -124,3 +124,14 @@ def test_a_cluster_that_an_edit_added_after_the_backup_is_named_by_its_own_word(
     report = SimpleNamespace(reaches=[reach], server=SimpleNamespace(works=True, shards=[]), next_shards=[])
     said = "".join(each.text for each in of_halts(catalog, [report]))
     assert [f"{name} of added" in said for name in ("cache-1", "web-1")] == [of == "e"] * 2
+
+
+@pytest.mark.parametrize(("after_s", "is_named"), [(30, True), (90, False)])
+def test_status_names_a_node_that_missed_a_jump_past_the_planned_end(after_s, is_named):
+    running, to_us = replace(halted_now(), halted_us=None), NOW + 10**7 * S
+    now = Interval(*[to_us + after_s * S] * 2)
+    histories = {"e": jump_ahead(running, NOW, to_us)}
+    catalog = SimpleNamespace(histories=histories, now=lambda: now, known_now=lambda: now, clusters=set)
+    reach = Reach("a", [], [], 0, [], unheard={"e": Unheard(1, ["far"])}, has_receipts=True)
+    report = SimpleNamespace(reaches=[reach], server=SimpleNamespace(works=True, shards=[]), next_shards=[])
+    assert ["(far)" in each.text for each in of_ends(catalog, [report])] == [True] * is_named

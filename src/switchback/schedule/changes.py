@@ -139,6 +139,14 @@ def halt(
     )
 
 
+def jump_ahead(history: History, from_us: int, to_us: int) -> History:
+    """Fleet time is about to jump, and will have done so by `to_us`. That ends no cut-off node's lease."""
+    is_live = history.blocks and from_us < min(history.end_us, history.leases_end_us or math.inf)
+    if history.repeated_from_us is None and (is_live or history.may_lag(from_us)):
+        return msgspec.structs.replace(history, jump_leases_end_us=to_us + history.longest_lease_us)
+    return history
+
+
 def suspend(history: History, read: Sequence[Suspension], new: Sequence[Suspension]) -> History:
     """Replace the suspensions, unless they have changed since they were `read`, as when two servers watch."""
     if history.halted_us is not None or history.suspensions != tuple(read):

@@ -209,6 +209,8 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     """Set if fleet time went back to then, after blocks had run that end later."""
     webhook_requests: dict[str, int] = {}
     """The latest edits of only the webhook, which make no version, each with the number of the one it met."""
+    jump_leases_end_us: int = 0
+    """If fleet time jumped ahead before it was over: when the last lease from before the jump runs out."""
 
     @classmethod
     def begin(cls, experiment: Experiment, now_us: int = 0, author: str = "", request: str = "") -> "History":
@@ -252,6 +254,19 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
         begun = self.version_at(self.experiment.block_at(self.halted_us + HALT_COMMIT_US)).number
         longest_us = max(version.experiment.lease_us for version in self.versions[:begun])
         return self.halted_us + HALT_COMMIT_US + longest_us
+
+    @property
+    def all_leases_end_us(self) -> int:
+        """The same for the leases from before its halt and from before a jump. 0 if there was neither."""
+        return max(self.leases_end_us or 0, self.jump_leases_end_us)
+
+    @property
+    def longest_lease_us(self) -> int:
+        return max(version.experiment.lease_us for version in self.versions)
+
+    def may_lag(self, now_us: int) -> bool:
+        """A cut-off node has not heard of a jump ahead, so it may be in a block that is over for the rest."""
+        return now_us < self.jump_leases_end_us and self.repeated_from_us is None
 
     @property
     def blocks(self) -> int:

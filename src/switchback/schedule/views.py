@@ -64,7 +64,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             block=experiment.block_at(now_us) if state == "running" else None,
             horizon=history.horizon,
             halted_us=history.halted_us,
-            leases_end_us=history.leases_end_us,
+            leases_end_us=history.leases_end_us and history.all_leases_end_us,
             loss=history.loss,
             trip=history.trip,
             halting_verdict=history.halting_verdict,

@@ -22,7 +22,7 @@ from switchback.server.placement.membership import Membership
 from switchback.server.time_calls import ASK_EVERY_US, TURN_US, AskTime, Reading, TimeCalls
 from switchback.server.time_checks import agree
 from switchback.server.time_gaps import GapWatch
-from switchback.server.time_state import Moment, State, TimeState
+from switchback.server.time_state import ACCEPTANCE_LASTS_US, Moment, State, TimeState
 
 __all__ = ["AskTime", "FleetTime", "Reading"]
 
@@ -143,6 +143,8 @@ class FleetTime:
         self._reached_us = int(outcome.entries[TIME].value) if TIME in outcome.entries else 0
 
     async def accept(self, jump: Jump) -> None:
+        if jump.by_us > JUMP_US:
+            await self._catalog.note_jump_ahead(jump.from_us, jump.from_us + jump.by_us + ACCEPTANCE_LASTS_US)
         await self._meta.transact(put={ACCEPTED_JUMP: msgspec.json.encode(jump)})
 
     async def set_back(self) -> Jump:

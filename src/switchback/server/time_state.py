@@ -41,7 +41,7 @@ from switchback.timing import NEWBORN_WAIT_US
 _KEEPER_LAPSES_US = 5 * SECOND_US
 """After a longer gap in its keeping, another server may have kept time meanwhile."""
 _STEER_PPM = DRIFT_PPM // 2
-_ACCEPTANCE_LASTS_US = 30 * SECOND_US
+ACCEPTANCE_LASTS_US = 30 * SECOND_US
 _START_AGREE_US = 5 * SECOND_US
 """Without a majority this close, time starts only once every server's wall clock has been read."""
 
@@ -284,7 +284,7 @@ class TimeState:
 
 
 def _is_same(jump: Jump, accepted: Jump) -> bool:
-    is_recent = abs(accepted.from_us - jump.from_us) < _ACCEPTANCE_LASTS_US
+    is_recent = abs(accepted.from_us - jump.from_us) < ACCEPTANCE_LASTS_US
     return is_recent and abs(accepted.by_us - jump.by_us) < JUMP_US
 
 

@@ -290,6 +290,16 @@ class Catalog:
 
         return await self._write(decide)
 
+    async def note_jump_ahead(self, from_us: int, to_us: int) -> None:
+        """Before fleet time jumps."""
+
+        def mark(name: str, _: int) -> tuple[dict[str, bytes], None]:
+            return self._history_put(changes.jump_ahead(self.history(name), from_us, to_us)), None
+
+        for name, history in list(self.histories.items()):
+            if changes.jump_ahead(history, from_us, to_us) is not history:
+                await self._write(partial(mark, name))
+
     async def note_set_back(self, names: Sequence[str], from_us: int, to_us: int) -> None:
         """Before fleet time goes back. Those experiments stay over, and no token's grace grows."""
 

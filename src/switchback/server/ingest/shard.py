@@ -387,11 +387,12 @@ class Shard:
         return marked, acts
 
     def _experiments(self) -> Iterator[Experiment]:
-        """Every version that has this cluster, of those that have not ended."""
+        """Every version that has this cluster, of those that some node may still follow."""
+        at_us = self.ledger.state.at_us
         return (
             version.experiment
             for history in self._catalog.histories.values()
-            if history.end_us > self.ledger.state.at_us
+            if history.end_us > at_us or history.may_lag(at_us)
             for version in history.versions
             if self.cluster in version.experiment.weights
         )

@@ -13,9 +13,8 @@ from switchback.server.results.reach import (
     Reach,
     Unconfirmed,
     Unheard,
+    end_in,
     is_leased,
-    longest_lease_us,
-    may_run_in,
 )
 from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US
 from switchback.wording.format import NAMED, count, instant, listed
@@ -33,6 +32,7 @@ def exposures(
 ) -> Iterator[Exposure]:
     """`running` are other experiments as they are in force now, which may have taken a setting over."""
     clusters, unheard = history.clusters(), dict[str, list[Unheard | None]]()
+    may_lag = history.may_lag(now_us)
     for cluster in sorted(unserved):
         text = f"No working owner answered for {cluster}, so nothing is known of its nodes and agents."
         yield Exposure("cluster", cluster, cluster, text, pending=True)
@@ -48,16 +48,16 @@ def exposures(
             if (ours - handed_over).intersection(owing.settings):
                 yield _of_cache(cluster, owing)
         named = {each.cache for each in reach.owing if not each.has_agent and ours & {*each.settings}}
-        lease_us = longest_lease_us(history)
+        lease_us = history.longest_lease_us
         # A silence counts only the time in which the owner worked, so it can lag the lease.
-        for agent in reach.replaced if now_us < (history.leases_end_us or math.inf) else ():
+        for agent in reach.replaced if now_us < (history.leases_end_us or math.inf) or may_lag else ():
             if agent.cache not in named and agent.silent_us < lease_us and ours.intersection(agent.settings):
                 named.add(agent.cache)
                 yield _of_replaced(cluster, agent.cache)
         for each in reach.unconfirmed:
             if each.experiment == history.name and not 0 < each.ended_us < history.experiment.start_us:
                 yield _of_node(cluster, each)
-        if may_run_in(history, cluster, now_us):
+        if may_lag or now_us < end_in(history, cluster):
             nodes = reach.unheard.get(history.name) if reach.has_receipts else None
             unheard.setdefault(cluster, []).append(nodes)
     if is_leased(history, now_us):
@@ -73,10 +73,10 @@ def joined_after_backup(history: History, reach: Reach) -> bool:
 
 def _of_unheard(history: History, cluster: str, shards: list[Unheard | None], now_us: int) -> Exposure | None:
     """A shard has None until its owner knows of the halt, or if that reads no receipts."""
-    assert history.halted_us is not None and history.leases_end_us is not None
-    known, until = [each for each in shards if each], instant(history.leases_end_us)
+    known, until = [each for each in shards if each], instant(history.all_leases_end_us)
+    news = "jump of fleet time" if history.halted_us is None else "halt"
     named = sorted(name for each in known for name in each.named)
-    pending = now_us < history.halted_us + HEARD_WITHIN_US
+    pending = history.halted_us is not None and now_us < history.halted_us + HEARD_WITHIN_US
     if history.loss:
         pending = False
         text = (
@@ -85,15 +85,16 @@ def _of_unheard(history: History, cluster: str, shards: list[Unheard | None], no
             "made that later, or added other clusters."
         )
     elif len(known) < len(shards):
-        text = f"The server that owns {cluster} has not confirmed the halt. Its nodes stop by {until}."
+        text = f"The server that owns {cluster} has not confirmed the {news}. Its nodes stop by {until}."
     elif total := sum(each.count for each in known):
         names = ", ".join([*named[:NAMED], *[f"and {total - NAMED:,} more"] * (total > NAMED)])
         mark = shlex.join(["switchback", "mark", cluster, "NODE", "--gone"])
         text = (
-            f"The halt is not known to have reached {count(total, 'node')} of {cluster} ({names}). One that "
-            f"is cut off follows the schedule until {until} at most. For one that is dead, run `{mark}`. "
-            "An SDK or agent of 0.6.0 obeys a halt, but cannot confirm it."
+            f"The {news} is not known to have reached {count(total, 'node')} of {cluster} ({names}). One "
+            f"that is cut off follows the schedule until {until} at most. For one that is dead, run `{mark}`."
         )
+        if history.halted_us is not None:
+            text += " An SDK or agent of 0.6.0 obeys a halt, but cannot confirm it."
     else:
         return None
     return Exposure("nodes", cluster, named[0] if named else cluster, text, pending)

@@ -52,15 +52,16 @@ def of_halts(catalog: Catalog, reports: Sequence[SelfReport]) -> Iterator[Concer
 
 
 def of_ends(catalog: Catalog, reports: Sequence[SelfReport]) -> Iterator[Concern]:
-    """No grant reaches past a planned end, but a callback may fail or be frozen. Targets have concerns of
-    their own."""
+    """No grant reaches past a planned end, but a callback may fail or be frozen, and a node may have missed
+    a jump of fleet time. Targets have concerns of their own."""
     if (now := catalog.now()) is None:
         return
     owed = {each.experiment for report in reports for reach in report.reaches for each in reach.unconfirmed}
+    owed.update(name for name, history in catalog.histories.items() if history.may_lag(now.middle_us))
     for name in sorted(owed & catalog.histories.keys()):
         if (history := catalog.histories[name]).state(now.middle_us - HEARD_WITHIN_US) == "finished":
             found = exposures_of(catalog, history, reports)
-            if texts := [each.text for each in found if each.kind == "on_flip"]:
+            if texts := [each.text for each in found if each.kind in ("on_flip", "nodes")]:
                 yield _concern(name, "has ended", texts)
 
 

@@ -2,7 +2,8 @@
 
 Whoever may apply treatment owes control. A target is back once its agent has read control. A node is back
 once its own receipt names the halt, or its lease has ended: one that can send may not be able to hear, and a
-dead node looks like a cut-off one.
+dead node looks like a cut-off one. It is also back once its own clock has passed its cluster's last block,
+which after a jump of fleet time only its watermark shows.
 """
 
 import shlex
@@ -88,7 +89,7 @@ class Reach(msgspec.Struct, frozen=True):
     """For `status`."""
     replaced: list[Replaced] = []
     unheard: dict[str, Unheard] = {}
-    """For each halt that the owner knows of, until its leases have ended."""
+    """For each experiment that the owner knows to be over, until its leases have ended."""
     has_receipts: bool = False
     """Or else the owner is of the last release, and takes any batch for one."""
 
@@ -118,7 +119,7 @@ def reach_of(shard: OwnedShard, halts: Iterable[History] = ()) -> Reach:
         *(state.cluster, owing, [], 0, [], unconfirmed, troubles),
         replaced=list(_replaced(state, shard.senders.by_stream)),
         unheard={
-            each.name: unheard_in(state, each.name, shard.halts_known_us.get(each.name, state.at_us), waiting)
+            each.name: unheard_in(state, each, shard.halts_known_us.get(each.name, state.at_us), waiting)
             for each in halts
             if state.cluster in each.clusters()
         },
@@ -136,8 +137,11 @@ def _waiting_receipts(shard: OwnedShard, stream: str) -> tuple[str, ...]:
     return ()
 
 
-def unheard_in(state: State, halt: str, known_us: int, waiting: Callable[[str], tuple[str, ...]]) -> Unheard:
+def unheard_in(
+    state: State, history: History, known_us: int, waiting: Callable[[str], tuple[str, ...]]
+) -> Unheard:
     """No stream is born after it joins. So one that was born after `known_us` has had only halted grants."""
+    halt, end_us = history.name, end_in(history, state.cluster)
     applying = {  # Those are named as `Unconfirmed`.
         key for key, each in state.callbacks.live.items() if any(d.experiment == halt for d in each.duties)
     }
@@ -146,16 +150,22 @@ def unheard_in(state: State, halt: str, known_us: int, waiting: Callable[[str], 
         for key, entry in state.roster.streams.items()
         if entry.born_us <= known_us
         and key not in applying
-        and _owes_receipt(entry, halt, state.at_us, partial(waiting, key))
+        and _owes_receipt(entry, halt, end_us, state.at_us, partial(waiting, key))
     ]
     return Unheard(len(nodes), sorted(nodes)[:NAMED_STREAMS])
 
 
-def _owes_receipt(entry: RosterEntry, halt: str, now_us: int, waiting: Callable[[], tuple[str, ...]]) -> bool:
+def _owes_receipt(
+    entry: RosterEntry, halt: str, end_us: int, now_us: int, waiting: Callable[[], tuple[str, ...]]
+) -> bool:
     """A stream does not speak for its clone. An agent that has yet to report may be handing out arms."""
     if entry.cut_off_places and any(gap.to_us > now_us for gap in entry.gaps):
         return True
-    if entry.ended_us is not None or entry.role not in ("app", "cache", "agent"):
+    if (
+        entry.ended_us is not None
+        or entry.role not in ("app", "cache", "agent")
+        or entry.watermark_us >= end_us
+    ):
         return False
     if (report := entry.report) is None:
         return halt not in waiting()
@@ -163,22 +173,20 @@ def _owes_receipt(entry: RosterEntry, halt: str, now_us: int, waiting: Callable[
     return hands_out_arms and halt not in report.halts and halt not in waiting()
 
 
-def longest_lease_us(history: History) -> int:
-    return max(version.experiment.lease_us for version in history.versions)
-
-
 def is_leased(history: History, now_us: int) -> bool:
-    """It is halted, and a node that has not heard so may yet run its treatment."""
+    """It is over, and a node that has not heard so may yet run its treatment."""
+    if history.may_lag(now_us) and history.state(now_us) in ("halted", "finished"):
+        return True
     if history.halted_us is None or history.leases_end_us is None:
         return False
     last_us = history.experiment.start_of(history.experiment.blocks)
     return max(now_us, history.experiment.start_us) < min(history.leases_end_us, last_us)
 
 
-def may_run_in(history: History, cluster: str, now_us: int) -> bool:
-    """Whether a grant can still cover a block there. If not, no grant lists it, and no receipt names it."""
-    first_block = max(0, history.experiment.block_at(now_us))
-    return any(cluster in version.experiment.weights for version, _ in history.spans(first_block))
+def end_in(history: History, cluster: str) -> int:
+    """Of its last block there, or 0. After that no grant lists it, and no receipt names it."""
+    ends = [blocks.stop for version, blocks in history.spans() if cluster in version.experiment.weights]
+    return history.experiment.start_of(ends[-1]) if ends else 0
 
 
 def _replaced(state: State, connected: Collection[str]) -> Iterator[Replaced]:
