@@ -343,25 +343,30 @@ def test_an_idle_child_s_close_puts_it_on_control(platform):
     assert run(PRINT + CONNECT + program).stdout.split()[-1] == "control"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="That loop does not run in the child.")
-def test_a_child_leaves_treatment_though_on_flip_hands_over_to_its_parent_s_loop(platform):
+@pytest.mark.parametrize("opts_out", [False, True])
+def test_a_child_whose_on_flip_waits_for_its_parent_s_loop_is_on_treatment_and_says_so(platform, opts_out):
+    """That loop does not run in the child. Only the app can say that the child does not use the setting."""
     platform.block_us = 3600 * SECOND_US
-    program = """
+    program = f"""
 import asyncio
 async def main():
     async def apply(arm):
-        await asyncio.sleep(0)
-        os.write(1, f"{arm} {asyncio.get_running_loop() is loop},".encode())
-    loop = asyncio.get_running_loop()
-    flip = lambda _, arm, __: asyncio.run_coroutine_threadsafe(apply(arm), loop)
+        setting["arm"] = arm
+    def flip(_, arm, __):
+        if os.getpid() == parent or not {opts_out}:
+            return asyncio.run_coroutine_threadsafe(apply(arm), loop)
+    loop, parent, setting = asyncio.get_running_loop(), os.getpid(), dict()
     node = switchback.connect("cache-01", on_flip=flip, shared=False)
     assert await node.wait_ready_async(90)
     if not os.fork():
-        os._exit(not node.close(5))
-    assert not os.wait()[1] and await node.close_async(90)
+        print(node.close(90 if {opts_out} else 1), setting["arm"], flush=True)
+        os.kill(os.getpid(), signal.SIGKILL)
+    os.wait()
+    assert await node.close_async(90)
+    print(setting["arm"])
 asyncio.run(main())
 """
-    assert run(program).stdout.endswith("control False,control True,")
+    assert run(program).stdout.split() == [str(opts_out), "treatment", "control"]
 
 
 FROZEN_CHILD = """
