@@ -6,7 +6,10 @@
 
 **Cause.** A receipt travels in a batch, and counted only once that was committed.
 
-**Fix.** The owner also reads the latest batch that waits on the node's own connection. The same halt now exits with 0. An agent's word on a target, and a callback's on its
-setting, still count only once they are stored, so those stay named until there is room.
+**Fix.** The owner also reads the latest batch that waits on the node's own connection. The same halt now exits with 0. A callback's receipt there clears its duty too, since it gives none before that.
+A target is cleared by a later reading of the agent that stored its pending restore. That agent sets no treatment until it has stored another.
 
-**Test.** `test_receipts_count_while_a_full_disk_holds_their_batches_back`.
+**Still open.** A node that has used up its credit sends no further batch, so it stays named until there is room. That errs on the safe side. More credit would unbound the server's
+memory. A receipt outside the batches needs a new message, and was not built.
+
+**Tests.** `tests/halting/test_halt_on_a_full_disk.py`, where `test_a_node_that_has_used_up_its_credit_confirms_a_halt_while_the_disk_is_full` is expected to fail.

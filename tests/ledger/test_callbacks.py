@@ -39,7 +39,7 @@ class Cluster(Driver):
     def reach(self, *connected):
         state = Ledger.restore(self.ledger.checkpoint()).state
         state.cluster = "a"
-        senders = SimpleNamespace(agents=Senders().agents, by_stream=set(connected))
+        senders = SimpleNamespace(agents=Senders().agents, by_stream=dict.fromkeys(connected))
         return reach_of(SimpleNamespace(state=state, senders=senders))
 
     def holds_up_a_halt(self):

@@ -83,9 +83,19 @@ def test_a_replaced_agent_is_named_until_its_lease_ends_though_its_owner_was_awa
     assert [each.name for each in exposures(halted, [], [reach], [], NOW + after_s * S)] == ["cache"] * named
 
 
-@pytest.mark.parametrize(("after_s", "named"), [(5, [("a", False)]), (90, [])])
-def test_after_a_restore_only_the_lease_s_end_clears_a_cluster(after_s, named):
-    restored = end_by_restore(replace(halted_now(), halted_us=None), {"a": 0}, NOW)
+@pytest.mark.parametrize(
+    ("halted_us", "after_s", "named"),
+    [
+        (None, 5, [("a", False)]),
+        (None, 86_399, [("", False)]),
+        (None, 86_400, []),
+        (NOW, 5, [("a", False)]),
+        (NOW, 90, []),
+    ],
+)
+def test_after_a_restore_only_the_lease_s_end_clears_a_cluster(halted_us, after_s, named):
+    """Unless the backup has its halt, a lost edit may have made that a day."""
+    restored = end_by_restore(replace(halted_now(), halted_us=halted_us), {"a": 0}, NOW)
     reach = Reach("a", [], [], 0, [], unheard={"e": Unheard(0, [])}, has_receipts=True)
     found = exposures(restored, [], [reach], [], NOW + after_s * S)
     assert [(each.cluster, each.pending) for each in found] == named

@@ -213,7 +213,8 @@ class Grant(Message, frozen=True, tag=19):
     away_from_us: int | None = None
     """For a reader that comes after another of its name, when that one ended."""
     opening: int | None = None
-    """Names the `init` or restore that opened the install. An operator can go back to an earlier one."""
+    """Names the `init` or restore that opened the install. An operator can go back to an earlier one.
+    A restore's is the fleet time at which it began, and any other is 0 or less."""
     caller_keys: tuple[bytes, ...] = ()
     """One for each of the cluster's credentials, if it has several. See caller_keys.py."""
 

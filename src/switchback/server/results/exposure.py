@@ -7,7 +7,8 @@ from collections.abc import Collection, Iterable, Iterator
 from switchback.api.checks import Exposure
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import Experiment
-from switchback.schedule.versions import History
+from switchback.schedule.rules import LEASE_RANGE_US
+from switchback.schedule.versions import History, Loss
 from switchback.server.results.reach import (
     Owing,
     Reach,
@@ -62,6 +63,19 @@ def exposures(
             unheard.setdefault(cluster, []).append(nodes)
     if is_leased(history, now_us):
         yield from filter(None, (_of_unheard(history, *each, now_us) for each in unheard.items()))
+    elif history.loss and history.loss.halted_us is None:
+        yield from _of_lost_edits(history.name, history.loss, now_us)
+
+
+def _of_lost_edits(name: str, loss: Loss, now_us: int) -> Iterator[Exposure]:
+    """The leases that the backup knew of have ended. A node that is cut off may have a longer one."""
+    if now_us < (until_us := loss.restored_us + LEASE_RANGE_US[1]):
+        text = (
+            f"The restore lost any edit of {name} that followed the backup. If one raised its lease or its "
+            f"duration, a node that has not reached these servers may follow the schedule until "
+            f"{instant(until_us)} at most. If there was none, those nodes run control."
+        )
+        yield Exposure("nodes", "", "", text, pending=False)
 
 
 def joined_after_backup(history: History, reach: Reach) -> bool:

@@ -18,12 +18,14 @@ from switchback.errors import FormatError
 from switchback.ledger.callbacks import SHARED
 from switchback.ledger.roster import RosterEntry
 from switchback.ledger.state import State
+from switchback.ledger.targets import Target
 from switchback.schedule.versions import History
 from switchback.server.ingest.owned_shard import OwnedShard
+from switchback.server.ingest.senders import Sender
 from switchback.server.results.by_cluster import NAMED_STREAMS
 from switchback.wire.batch import decode_batch
 from switchback.wire.messages import Send
-from switchback.wire.vouch import CacheState
+from switchback.wire.vouch import CacheReport, CacheState
 from switchback.wording.format import listed
 
 MAX_UNCONFIRMED = 100
@@ -95,7 +97,10 @@ class Reach(msgspec.Struct, frozen=True):
 
 
 def reach_of(shard: OwnedShard, halts: Iterable[History] = ()) -> Reach:
-    state, agents = shard.state, {each.hello.node for each in shard.senders.agents()}
+    state, agents = shard.state, {each.hello.node: each for each in shard.senders.agents()}
+    caches = (
+        (name, _as_last_said(cache, agents.get(name))) for name, cache in sorted(state.targets.known.items())
+    )
     owing = [
         Owing(
             name,
@@ -105,16 +110,16 @@ def reach_of(shard: OwnedShard, halts: Iterable[History] = ()) -> Reach:
             bool(cache.state.trouble),
             _owed(cache.state.pending_restore).served,
         )
-        for name, cache in sorted(state.targets.known.items())
+        for name, cache in caches
         if cache.state
         and cache.state.pending_restore
         and (cache.retired_us is None or cache.left_on_treatment)
     ]
+    waiting = partial(_waiting_receipts, shard)
     unconfirmed, troubles = (
-        list(_unconfirmed(state, shard.senders.by_stream)),
+        list(_unconfirmed(state, shard.senders.by_stream, waiting)),
         list(_callback_troubles(state, shard.senders.by_stream)),
     )
-    waiting = partial(_waiting_receipts, shard)
     return Reach(
         *(state.cluster, owing, [], 0, [], unconfirmed, troubles),
         replaced=list(_replaced(state, shard.senders.by_stream)),
@@ -127,14 +132,27 @@ def reach_of(shard: OwnedShard, halts: Iterable[History] = ()) -> Reach:
     )
 
 
-def _waiting_receipts(shard: OwnedShard, stream: str) -> tuple[str, ...]:
-    """A receipt is true though its batch cannot be stored, as on a full disk."""
-    sender = shard.senders.by_stream.get(stream)
+def _waiting_report(sender: Sender | None) -> CacheReport | None:
+    """It is true though its batch cannot be stored, as on a full disk."""
     if sender and (last := next((each for each in reversed(sender.inbox) if isinstance(each, Send)), None)):
         with suppress(FormatError):  # It is refused when its turn comes.
-            if (report := decode_batch(last.batch).cache) and report.node:
-                return report.node.halts
-    return ()
+            return decode_batch(last.batch).cache
+    return None
+
+
+def _waiting_receipts(shard: OwnedShard, stream: str) -> tuple[str, ...]:
+    report = _waiting_report(shard.senders.by_stream.get(stream))
+    return report.node.halts if report and report.node else ()
+
+
+def _as_last_said(cache: Target, agent: Sender | None) -> Target:
+    """Only the agent that stored a pending restore can take it back. It would store another before it set
+    treatment again."""
+    if (stored := cache.state) and stored.pending_restore and (report := _waiting_report(agent)):
+        said = report.state
+        if said and not said.pending_restore and said.agent == stored.agent and said.at_us > stored.at_us:
+            return msgspec.structs.replace(cache, state=said)
+    return cache
 
 
 def unheard_in(
@@ -200,11 +218,15 @@ def _replaced(state: State, connected: Collection[str]) -> Iterator[Replaced]:
             yield Replaced(entry.node, list(entry.report.drives), state.worked_us - entry.heard_worked_us)
 
 
-def _unconfirmed(state: State, connected: Collection[str]) -> Iterator[Unconfirmed]:
+def _unconfirmed(
+    state: State, connected: Collection[str], waiting: Callable[[str], tuple[str, ...]]
+) -> Iterator[Unconfirmed]:
+    """A callback gives its receipt only once it has no duty left."""
     live = (
         Unconfirmed(each.node, duty.experiment, 0, key in connected, each.failure)
         for key, each in state.callbacks.live.items()
         for duty in each.duties
+        if each.is_shared or duty.experiment not in waiting(key)
     )
     ended = (
         Unconfirmed(node, experiment, each.ended_us, False, "")
