@@ -3,7 +3,7 @@
 **Found by** a developer, in 3 of 20 runs of a draft test. Each came in block 0, after a server's wall clock had stepped a day ahead. No log was kept.
 
 **What was tried.** On real processes, 88 trials gave no such exit: 24 of that test's own steps, 12 with blocks of 10 s, and 52 that halted within half a second of the freeze and then asked five times a second
-for 16 s. All had the step. The machine was much busier than for the first 20.
+for 16 s. All had the step.
 
 **What the code allows.** A node on the roster is passed over only if it has given a receipt, has ended, has reported past the last block, or was born after its owner knew of the halt. The last looked
 likeliest, as the ledger's time goes back when a clock's error shrinks. But a birth is a lower bound and the ledger's time an upper one, so they cannot cross. No wall clock enters any of the four.
