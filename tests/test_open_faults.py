@@ -3,8 +3,6 @@
 import pytest
 
 from switchback.clock import Fix, Interval
-from switchback.deploy.etcd.start_order import Report, obstacle
-from switchback.deploy.etcd.wal import Disk
 from switchback.node.dating import vague_spans_us
 from switchback.wire.rounding import Use
 from tests.schedule.world import S
@@ -16,10 +14,3 @@ is_open = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs
 def test_short_blocks_cost_a_far_node_nothing_in_the_middle_of_a_neighbour_s_long_block():
     uses = [Use(0, 100 * S, block_us, block_us // 10, {}) for block_us in (20 * S, S)]
     assert not list(vague_spans_us(Fix(0, Interval(0, 160_000)), uses, 9 * S, 11 * S))
-
-
-@is_open
-def test_an_emptied_majority_waits_for_an_operator_s_word():
-    emptied, survivor = Report(had_data=True), Report(running=True, disk=Disk(1, (3, 9)))
-    reports = dict.fromkeys("abc", emptied) | dict.fromkeys("de", survivor)
-    assert all(obstacle(name, reports, "abcde", "abcde") for name in "abc")

@@ -84,7 +84,6 @@ def test_an_install_whose_data_is_gone_does_not_start_empty(install, cli, server
     install.up()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only SQLite notes its revision.")
 def test_three_servers_do_not_start_from_older_copies_of_all_their_folders(three_servers, cli, tmp_path):
     three_servers.down()
     subprocess.run(["cp", "-a", "--sparse=always", three_servers.folder / "data", tmp_path], check=True)
@@ -93,8 +92,7 @@ def test_three_servers_do_not_start_from_older_copies_of_all_their_folders(three
     three_servers.down()
     shutil.rmtree(three_servers.folder / "data")
     shutil.move(tmp_path / "data", three_servers.folder)
-    if "is an older copy" not in cli("up", three_servers.folder, check=False).stderr:
-        pytest.fail("The older copies are served.")
+    assert "is an older copy" in cli("up", three_servers.folder, check=False).stderr
 
 
 @pytest.mark.parametrize("evidence", ["note", "packs"])

@@ -5,7 +5,9 @@ from collections.abc import Iterator
 
 import pytest
 
-from switchback.deploy.etcd.start_order import Report, obstacle
+from switchback.deploy.etcd.commit_note import CommitNote, read_note, write_note
+from switchback.deploy.etcd.landmarks import Landmarks
+from switchback.deploy.etcd.start_order import OLDER_COPY, Report, obstacle
 from switchback.deploy.etcd.start_order import Testimony as Said
 from switchback.deploy.etcd.wal import Disk
 
@@ -20,7 +22,8 @@ def reports(logs: Logs, running: frozenset[str] = frozenset()) -> dict[str, Repo
 def allowed(logs: Logs, running: frozenset[str]) -> Iterator[str]:
     for name in logs.keys() - running:
         voters = list(logs) if any(logs[other] for other in running) else None
-        if obstacle(name, reports(logs, running), list(logs), voters) is None:
+        word = () if 2 * list(logs.values()).count(EMPTY) > len(logs) else None
+        if obstacle(name, reports(logs, running), list(logs), voters, word) is None:
             yield name
 
 
@@ -143,3 +146,52 @@ def test_recover_passes_over_a_damaged_disk_that_has_nothing_more():
     seen = {"a": Report(damaged=True, disk=Disk(1, COMMITTED))} | reports({"b": EMPTY, "c": COMMITTED})
     assert "switchback recover" in obstacle("c", seen, "abc", None)
     assert obstacle("c", seen, "abc", None, excused="") is None
+
+
+def test_an_emptied_majority_waits_for_an_operator_s_word():
+    emptied, survivor = Report(had_data=True), Report(running=True, disk=Disk(1, (3, 9)))
+    seen = dict.fromkeys("abc", emptied) | dict.fromkeys("de", survivor)
+    assert all("empty disks (a, b, c)" in obstacle(name, seen, "abcde", "abcde") for name in "abc")
+    assert obstacle("a", seen, "abcde", "abcde", excused=()) is None
+
+
+def test_members_that_have_yet_to_take_their_seats_are_no_emptied_majority():
+    seen = reports({"a": COMMITTED, "b": BEHIND, "c": EMPTY, "d": EMPTY, "e": EMPTY}, frozenset("a"))
+    assert obstacle("b", seen, "acde", voters="abc") is None
+
+
+def noting(log, noted=COMMITTED, history=7, **more):
+    return Report(disk=log and Disk(1, log, cluster_id=7), noted=CommitNote(history, noted), **more)
+
+
+@pytest.mark.parametrize("logs", [*itertools.product([EMPTY, OLD, BEHIND, COMMITTED], repeat=2)])
+def test_older_copies_wait_for_an_operator_s_word_unless_one_log_has_what_was_noted(logs):
+    seen = {"a": noting(BEHIND), "b": noting(logs[0], OLD), "c": noting(logs[1], OLD)}
+    reasons = {obstacle(name, seen, "abc", None) for name in "abc"}
+    assert None in reasons if COMMITTED in logs else reasons == {OLDER_COPY}
+    assert any(obstacle(name, seen, "abc", None, excused=()) is None for name in "abc")
+
+
+@pytest.mark.parametrize(
+    "other",
+    [noting(OLD, AHEAD, history=8), noting(EMPTY, AHEAD), noting(AHEAD, AHEAD, applied=Landmarks(5))],
+    ids=["from before a restore", "left out by recover, and emptied", "left out by recover"],
+)
+def test_a_note_of_what_an_operator_gave_up_stops_nobody(other):
+    seen = dict.fromkeys("ab", noting(COMMITTED, applied=Landmarks(5, recovery=6))) | {"c": other}
+    assert obstacle("a", seen, "abc", None) is None
+
+
+def test_a_note_is_read_only_if_it_is_whole(tmp_path):
+    file = tmp_path / "had-data"
+    assert read_note(file) is None
+    file.write_text("/var/lib/switchback/as/an/earlier/release/left/it")
+    assert read_note(file) is None
+    for position in AHEAD, OLD:
+        write_note(file, CommitNote(7, position))
+        assert read_note(file) == CommitNote(7, position)
+    whole = file.read_bytes()
+    for at in range(len(whole)):
+        for damaged in whole[:at], whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :]:
+            file.write_bytes(damaged)
+            assert read_note(file) is None

@@ -123,7 +123,8 @@ def rotate(folder: Path, secret: str) -> None:
 def recover(folder: Path) -> None:
     """Start etcd without waiting for the servers that do not answer.
 
-    Use it only if they are gone for good. A write is lost if no disk that answers still has it.
+    Use it only if they are gone for good, or a server's log asks for it. A write is lost if no disk that
+    answers still has it.
     """
     source = Bundle(folder)
     if not source.machine_file.exists():

@@ -18,7 +18,8 @@ from switchback.wire.addresses import address_of
 AWAIT_RESTORE = "await-restore"
 """A file in a server's data folder. A new install that starts with it admits no node until it is restored."""
 HAD_DATA = "had-data"
-"""A file in a bundle, which names the folder in which its server last held the install's metadata."""
+"""A file in a bundle whose server has held the install's metadata. It holds the only server's data folder, or
+an etcd member's `commit_note`."""
 OWN_AUTHORITY = "The operator's own:\n"
 """A line in a bundle's `authority.pem`, after the install's authorities. Readers of PEM skip it."""
 FIXED_PORTS = 5

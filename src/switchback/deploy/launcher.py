@@ -30,6 +30,7 @@ from switchback.deploy.etcd.leadership import keep_lead_fit
 from switchback.deploy.etcd.leaving import await_successors, give_up_seat, until_seated
 from switchback.deploy.etcd.lookout import Lookout
 from switchback.deploy.etcd.maintenance import EtcdMaintenance
+from switchback.deploy.etcd.start_order import OLDER_COPY
 from switchback.deploy.etcd.vacancy import Vacancies
 from switchback.deploy.ports import check_free
 from switchback.deploy.state import State
@@ -73,7 +74,7 @@ class Launcher:
             asyncio.get_running_loop().add_signal_handler(number, stopping.set)
         async with HttpClient(self._bundle.tls(), connect_timeout_s=2) as http:
             admin = EtcdAdmin(http)
-            duties = [self._trim_log, self._end_if_moved, self._note_data]
+            duties = [self._trim_log, self._end_if_moved]
             if self._me.etcd:
                 self._guard = Guard(self._bundle, self._data / "etcd", self._bind, http)
                 self._lookout = lookout = Lookout(http, self._me, self._members, self._data)
@@ -85,6 +86,8 @@ class Launcher:
                 if (self._data / "etcd").exists():
                     self._guard = Guard(self._bundle, self._data / "etcd", self._bind, http)
                 duties.append(functools.partial(self._leave_etcd, admin))
+            else:
+                duties.append(self._note_data)
             runner = await self._listen()
             try:
                 await first(self._serve_until(stopping, admin), *(duty() for duty in duties))
@@ -111,7 +114,7 @@ class Launcher:
         processes.stop(processes.orphans(self._bundle), grace_s=2.0)
         check_free(self._bind, self._me.port)
         make_folder(self._data)
-        if self._settings.await_restore:
+        if self._settings.await_restore and not (self._data / "etcd").exists():
             self._bundle.had_data_file.unlink(missing_ok=True)
         write_admitted(self._bundle)
         write_secret(self._bundle.settings_file, msgspec.toml.encode(self._settings))
@@ -143,7 +146,7 @@ class Launcher:
                 has_etcd=self._guard is not None,
                 etcd_waiting=misfit or waiting,
                 server_failures=self._server_failures,
-                etcd_misfit=bool(misfit),
+                etcd_misfit=bool(misfit) or waiting == OLDER_COPY,
                 bundle=str(self._bundle.folder),
                 zone=self._settings.zone,
             )
@@ -267,9 +270,9 @@ class Launcher:
         return file.exists() and file.stat().st_size > 0
 
     async def _note_data(self) -> None:
-        """So that a later start can tell lost data from a new install."""
+        """So that a later start can tell lost data from a new install. A guard keeps its own note."""
         while True:
-            if self._guard.waiting is None if self._guard else self._has_metadata():
+            if self._has_metadata():
                 with suppress(OSError):
                     write_secret(self._bundle.had_data_file, os.fsencode(self._data))
                     await asyncio.Event().wait()

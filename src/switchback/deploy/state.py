@@ -12,7 +12,7 @@ class State(msgspec.Struct, frozen=True, kw_only=True):
     server_failures: int
     """How many times in a row the server process has failed soon after starting."""
     etcd_misfit: bool = False
-    """It waits for another etcd program, or for a disk of the running history."""
+    """It waits for another etcd program, or for a disk of the running history, or for a later one."""
     bundle: str = ""
     """The folder that it runs from."""
     zone: str = ""

@@ -31,6 +31,7 @@ from switchback.deploy.admission import write_admitted
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.etcd.admin import EtcdAdmin, Seat
+from switchback.deploy.etcd.commit_note import CommitNote, read_note, write_note
 from switchback.deploy.etcd.comparing import differs, is_out_of_step
 from switchback.deploy.etcd.history import history_of, why_foreign
 from switchback.deploy.etcd.landmarks import read_landmarks
@@ -59,6 +60,7 @@ SETTLED_S = 30.0
 """A failure later than this after a start is not blamed on the disk that it started from."""
 CATCH_UP_ROUND_S = 5.0
 CATCH_UP_ROUNDS = 6
+NOTE_EVERY_S = 1.0
 COMPARE_S = 300.0
 COMPARE_ONE_KEY_S = 5.0
 ROOM_BYTES = 128 << 20
@@ -119,6 +121,7 @@ class Guard:
                 if int((status := await self._admin.status(self._me)).get("leader", 0)):
                     return Report(running=True, led=True)
                 seats = await self._admin.seats(self._me)
+        noted = await asyncio.to_thread(read_note, self._bundle.had_data_file)  # First, or it could be ahead.
         disk = await asyncio.to_thread(read_disk, self._data_dir)
         history = await asyncio.to_thread(history_of, self._data_dir.parent, disk)
         applied = await asyncio.to_thread(read_landmarks, self._data_dir) if disk else None
@@ -134,6 +137,7 @@ class Guard:
             history=history,
             token=self._token,
             applied=applied,
+            noted=noted,
         )
 
     def _testimony(self, status: Any, seats: list[Seat], disk: Disk) -> Testimony | None:
@@ -368,8 +372,25 @@ class Guard:
             limit_silence(pid, self._me.port + 4)
         except OSError as error:
             log.info("etcd will be slow to give up a dead connection: %s", error)
-        await first(self._compare(differs, COMPARE_S), self._compare(is_out_of_step, COMPARE_ONE_KEY_S))
+        await first(
+            self._compare(differs, COMPARE_S),
+            self._compare(is_out_of_step, COMPARE_ONE_KEY_S),
+            self._keep_noting(),
+        )
         return "unfit"
+
+    async def _keep_noting(self) -> None:
+        while True:
+            await asyncio.sleep(NOTE_EVERY_S)
+            await self._note()
+
+    async def _note(self) -> None:
+        """etcd gives the term of the last entry that it has applied."""
+        with suppress(UnavailableError):
+            status = await self._admin.status(self._me)
+            position = int(status["raftTerm"]), int(status["raftAppliedIndex"])
+            note = CommitNote(int(status["header"]["cluster_id"]), position)
+            await asyncio.to_thread(write_note, self._bundle.had_data_file, note)
 
     async def _compare(
         self, is_unlike: Callable[[EtcdAdmin, Server, Sequence[Server]], Awaitable[bool]], every_s: float
@@ -402,6 +423,7 @@ class Guard:
                 if (seat := self._my_seat(await self._admin.seats(self._me))) and seat.marker:
                     urls = [seat.peer_url]
                     await self._admin.call(self._me, "cluster/member/update", ID=seat.id, peerURLs=urls)
+                await self._note()
                 shutil.rmtree(self._old_data_dir, ignore_errors=True)
                 self.waiting, self.misfit, self._failures, self._excused_until_s = None, None, 0, 0.0
         log.info("etcd has caught up, and votes")

@@ -9,6 +9,9 @@ votes for it. So it is enough that every possible majority includes a freshest l
 2. A member with a freshest log may start. Any majority that it completes includes it.
 3. Others start only once such a member runs, and only up to a bare majority, which cannot elect without it.
 
+That fails if a majority has forgotten. So it takes an operator's word to go on if most voters' disks are
+empty, or if the freshest log lacks an entry that a member has noted as committed (see `commit_note`).
+
 The rest wait for the quorum, and join it as they would at any other time. Logs of two histories cannot be
 compared (see `history`), so nobody starts among those. A log that is fresher than another, and yet lacks
 one of its `landmarks`, was left behind when that was written. It never starts, and counts as damaged.
@@ -25,8 +28,14 @@ import msgspec
 from msgspec.structs import replace
 
 from switchback.deploy.bundle import HAD_DATA, Server
+from switchback.deploy.etcd.commit_note import CommitNote
 from switchback.deploy.etcd.landmarks import Landmarks
 from switchback.deploy.etcd.wal import Disk
+
+OLDER_COPY = (
+    "even the freshest of etcd's disks is an older copy, which would undo seals, halts and revocations. "
+    "Put the latest back, or restore a backup. To give those up instead, run `switchback recover`"
+)
 
 
 class Testimony(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,6 +68,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     token: str = ""
     """With which it founds etcd, or would."""
     applied: Landmarks | None = None
+    noted: CommitNote | None = None
 
     @property
     def position(self) -> tuple[int, int]:
@@ -67,6 +77,12 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def opening(self) -> int | None:
         return self.applied.opening if self.applied else None
+
+    @property
+    def had_position(self) -> tuple[int, int]:
+        """How far its bundle says that this disk's history has come."""
+        is_same = self.disk and self.noted and self.noted.history == self.disk.cluster_id
+        return self.noted.position if self.noted and is_same else (-1, -1)
 
     def has_logged(self, landmark: int | None) -> bool:
         return self.disk is not None and landmark in self.disk.landmarks
@@ -196,6 +212,8 @@ def obstacle(
             f"etcd fails to start on {', '.join(damaged)}, and too few other disks have its data. "
             "Mend the cause that the log there names, or run `switchback recover`"
         )
+    if excused is None and (loss := _loss(reports, voters or ())):
+        return loss
     if voters is not None:
         usable = _candidates(reports, voters, vacant, excused or ())
     if me not in usable:
@@ -213,6 +231,20 @@ def obstacle(
     if me in [name for name in order if name not in others][:wanted]:
         return None
     return "waiting for fresher members to form an etcd quorum"
+
+
+def _loss(reports: Mapping[str, Report], voters: Collection[str]) -> str | None:
+    """Why a commit may be in none of the logs. Only voters count as emptied: others may never have run."""
+    freshest = max(report.position for report in reports.values() if not report.damaged)
+    if any(report.had_position > freshest for report in reports.values()):
+        return OLDER_COPY
+    emptied = sorted(name for name in voters if name in reports and not reports[name].disk)
+    if len(emptied) <= len(voters) // 2:
+        return None
+    return (
+        f"most of etcd's members have empty disks ({', '.join(emptied)}), and may alone have had the newest "
+        "writes. Put a disk back, or run `switchback recover` and repeat recent halts and revocations"
+    )
 
 
 def _doubt(me: str, reports: Mapping[str, Report], absent: str) -> str | None:
