@@ -122,8 +122,20 @@ class Guard:
                     return Report(running=True, led=True)
                 seats = await self._admin.seats(self._me)
         noted = await asyncio.to_thread(read_note, self._bundle.had_data_file)  # First, or it could be ahead.
-        disk = await asyncio.to_thread(read_disk, self._data_dir)
-        history = await asyncio.to_thread(history_of, self._data_dir.parent, disk)
+        try:
+            disk = await asyncio.to_thread(read_disk, self._data_dir)
+            history = await asyncio.to_thread(history_of, self._data_dir.parent, disk)
+        except FileNotFoundError:  # A file was moved meanwhile, so the next call will do.
+            raise
+        except OSError as error:
+            return Report(
+                running=self._running,
+                damaged=True,
+                unreadable=str(error),
+                disk=Disk(0, (0, 0)),
+                members=self._members,
+                token=self._token,
+            )
         applied = await asyncio.to_thread(read_landmarks, self._data_dir) if disk else None
         damaged = self._failures >= 2 and time.monotonic() < self._damaged_until_s
         mended = self._failed_for_room and self._has_room()

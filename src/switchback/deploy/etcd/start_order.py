@@ -57,6 +57,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """It follows a leader. `disk` is then not read."""
     damaged: bool = False
     """Its etcd keeps failing to start from this disk."""
+    unreadable: str = ""
+    """Why its log cannot be read. It then counts as damaged, and may be the freshest."""
     disk: Disk | None = None
     testimony: Testimony | None = None
     had_data: bool = False
@@ -146,12 +148,20 @@ def failing_freshest(reports: Mapping[str, Report], member_count: int) -> str | 
     logs = {name: report for name, report in reports.items() if report.disk and name not in behind}
     sound = [report.position for report in logs.values() if not report.damaged]
     fresher = sorted(name for name, report in logs.items() if all(report.position > each for each in sound))
-    if not fresher or len(sound) > member_count // 2 or any(report.led for report in reports.values()):
+    if len(sound) > member_count // 2 or any(report.led for report in reports.values()):
+        return None
+    instead = (
+        "To give up its newest writes instead, stop that server, move only `etcd` out of its data folder, "
+        "and start it"
+    )
+    for name, report in sorted(reports.items()):
+        if report.unreadable:
+            return f"{name} cannot read its etcd log ({report.unreadable}). Mend that. {instead}"
+    if not fresher:
         return None
     return (
         f"etcd fails to start on {', '.join(fresher)}, whose log is fresher than the others. Mend the cause "
-        "that the server's log names, such as a full disk. To give up its newest writes instead, stop that "
-        "server, move only `etcd` out of its data folder, and start it"
+        f"that the server's log names, such as a full disk. {instead}"
     )
 
 

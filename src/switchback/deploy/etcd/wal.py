@@ -8,6 +8,7 @@ A record is counted only if its CRC holds, so a tail torn by a power cut counts 
 import os
 import threading
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -66,8 +67,10 @@ _reading = threading.Lock()
 
 
 def read_disk(data_dir: Path) -> Disk | None:
-    """None if the member has no log."""
-    files = sorted((data_dir / "member" / "wal").glob("*.wal"))
+    """None if the member has no log. A folder that cannot be listed raises, which `glob` would not."""
+    files = []
+    with suppress(FileNotFoundError, NotADirectoryError):
+        files = sorted(path for path in (data_dir / "member" / "wal").iterdir() if path.suffix == ".wal")
     member_id, cluster_id, snapshot = 0, 0, (0, 0)
     for contents in map(_contents_of, reversed(files)):
         member_id, cluster_id = contents.ids or (member_id, cluster_id)
