@@ -1,7 +1,10 @@
 """What `wait` and the chart's hook make of the servers' answers, and seats that no server should have."""
 
 import asyncio
+import itertools
 import json
+from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -11,20 +14,26 @@ from click.testing import CliRunner
 
 from switchback.cli import maintain
 from switchback.deploy import faults, readiness, removal, spare
-from switchback.deploy.etcd import recovery
+from switchback.deploy.etcd import guard, recovery
 from switchback.deploy.etcd.admin import Seat
-from switchback.deploy.etcd.start_order import Report
+from switchback.deploy.etcd.start_order import Report, obstacle
 from switchback.deploy.etcd.wal import Disk
 from switchback.deploy.install import Install
 from switchback.deploy.launcher import Launcher
 from switchback.deploy.machines import make_bundles, parse_server
 from switchback.errors import InputError, UnavailableError
+from switchback.metadata.etcd_pages import Pair
 from switchback.metadata.store import Entry, Outcome
+from switchback.segments.bucket import Bucket
 from switchback.server.catalog.catalog import restoration_puts
 from switchback.server.catalog.restore_state import Restoration
 from switchback.server.placement.assignment import ASSIGNMENT, Assignment
 from switchback.server.placement.heartbeat import Member
 from verification.simulation.loop import simulated
+
+BUCKET = Bucket(
+    endpoint="http://127.0.0.1:1", name="any", prefix="", region="", access_key_id="", secret_access_key=""
+)
 
 
 class StillWaitingError(Exception):
@@ -37,9 +46,12 @@ class Servers:
     def __init__(self, folder):
         self.install = Install(folder)
         self.all = make_bundles(self.install, [parse_server(f"{n}={n}.invalid") for n in "abcd"]).servers
-        self.down, self.full, self.voters = "", "", "abc"
+        self.down, self.full, self.damaged, self.voters = "", "", "", "abc"
         self.token = self.install.manifest().server_token
         self.restoration = Restoration(done=True)
+
+    async def pairs(self, member, *_):
+        yield Pair(b"key", 1, b"damaged" if member.name in self.damaged else b"sound")
 
     def fetch(self, _, url, *__, token="", **___):
         if "/peer/" in url and token != self.token:
@@ -76,6 +88,8 @@ def servers(tmp_path, monkeypatch):
         faults, "not_working", lambda _, some: {s.name: "down" for s in some if s.name in servers.down}
     )
     monkeypatch.setattr(faults, "launcher_state", lambda _, s: SimpleNamespace(has_etcd=s.name != "d"))
+    monkeypatch.setattr(faults.EtcdAdmin, "barrier", AsyncMock(return_value=1))
+    monkeypatch.setattr(faults.EtcdAdmin, "pairs", servers.pairs)
     monkeypatch.setattr(spare, "not_whole", lambda *_: None)
     monkeypatch.setattr(spare, "time", SimpleNamespace(monotonic=lambda: 0, sleep=sleep))
     return servers
@@ -188,3 +202,47 @@ def test_wait_promises_no_zone_while_a_server_runs_from_an_older_bundle(servers,
     assert "any one zone" in said_by_wait(servers, monkeypatch)
     text = said_by_wait(servers, monkeypatch, outdated="bc")
     assert "any one zone" not in text and "older bundle is still in use on b, c," in text
+
+
+def test_wait_calls_no_install_whole_beside_a_damaged_etcd_member(servers, monkeypatch):
+    assert "The install is whole" in said_by_wait(servers, monkeypatch)
+    servers.damaged = "b"
+    monkeypatch.setattr(readiness, "time", SimpleNamespace(monotonic=partial(next, itertools.count(0, 60))))
+    with pytest.raises(UnavailableError, match="its members' keys differ"):
+        readiness.wait_whole(servers.install, 0, print)
+    readiness.wait_whole(servers.install, 0, print, quick=True)
+
+
+@pytest.mark.parametrize("answer, is_full", [("507 no room", True), ("404 Not Found", False)])
+def test_a_server_with_a_bucket_needs_room_too_unless_its_release_does_not(
+    servers, monkeypatch, answer, is_full
+):
+    def fetch(tls, url, *more, **named):
+        if "probe?server=c&" in url:
+            raise UnavailableError(f"{url} answered {answer}")
+        return servers.fetch(tls, url, *more, **named)
+
+    monkeypatch.setattr(faults, "fetch", fetch)
+    msgspec.structs.replace(servers.install.manifest(), s3=BUCKET).save(servers.install.folder)
+    assert list(faults.faults(servers.install.bundle("a"), servers.all)) == ["c"] * is_full
+
+
+@pytest.mark.parametrize("call", ["iterdir", "open"])
+def test_recover_refuses_to_leave_out_a_log_that_its_server_cannot_read(servers, monkeypatch, tmp_path, call):
+    def refused(path, *more, **named):
+        if "wal" in path.parts:
+            raise PermissionError(13, "Permission denied")
+        return allowed(path, *more, **named)
+
+    (wal := tmp_path / "etcd/member/wal").mkdir(parents=True)
+    (wal / "0.wal").touch()
+    allowed = getattr(Path, call)
+    monkeypatch.setattr(Path, call, refused)
+    closed = asyncio.run(guard.Guard(servers.install.bundle("b"), tmp_path / "etcd", "", None).report())
+    monkeypatch.setattr(recovery, "fetch", lambda _, url, *__: pytest.fail(f"it called {url}"))
+    for third in Report(disk=Disk(3, (2, 5))), Report():
+        seen = {"a": Report(), "b": closed, "c": third}
+        monkeypatch.setattr(recovery, "_reports", lambda *_, seen=seen: seen)
+        with pytest.raises(InputError, match=r"b cannot read its etcd log .*Permission denied"):
+            recovery.recover(servers.install.bundle("a"))
+        assert all(obstacle(name, seen, "abc", None, excused=()) for name in "abc")

@@ -1,5 +1,6 @@
 """What keeps an install from sparing a server, its copies apart. `wait` and the chart's hook ask here."""
 
+import asyncio
 import ssl
 from collections.abc import Sequence
 from contextlib import suppress
@@ -7,9 +8,11 @@ from contextlib import suppress
 import msgspec
 
 from switchback.deploy.bundle import Bundle, Server
-from switchback.deploy.etcd.admin import decode_seats
+from switchback.deploy.etcd.admin import EtcdAdmin, decode_seats
+from switchback.deploy.etcd.comparing import contents
 from switchback.deploy.remote import fetch, launcher_state, not_working
 from switchback.errors import UnavailableError
+from switchback.http_client.pooled import HttpClient
 from switchback.metadata.store import Outcome
 from switchback.metadata.transaction import checked
 from switchback.segments.replicated.https import ROOT
@@ -28,6 +31,23 @@ def faults(bundle: Bundle, servers: Sequence[Server]) -> dict[str, str]:
         return _strangers(bundle, servers) | _wrong_seats(bundle, servers) | _unwritable(bundle, servers)
     except UnavailableError as error:
         return {"an answer": str(error)}
+
+
+def unlike_members(bundle: Bundle, servers: Sequence[Server]) -> dict[str, str]:
+    """Like `faults`, but it reads all of each etcd member's keys. Sound members have the same."""
+
+    async def digests(members: Sequence[Server]) -> list[bytes]:
+        async with HttpClient(bundle.tls(), connect_timeout_s=_TIMEOUT_S) as http:
+            revision = await (admin := EtcdAdmin(http)).barrier(members[0])
+            return [(await contents(admin, member, revision)).digest for member in members]
+
+    try:
+        members = [server for server in servers if launcher_state(bundle.tls(), server).has_etcd]
+        if not members or len(set(asyncio.run(digests(members)))) == 1:
+            return {}
+    except UnavailableError as error:
+        return {"an answer": str(error)}
+    return {"etcd": "its members' keys differ. A damaged member is replaced within five minutes"}
 
 
 def read_metadata(bundle: Bundle, via: Server, keys: Sequence[str]) -> Outcome:
@@ -86,12 +106,14 @@ def _wrong_seats(bundle: Bundle, servers: Sequence[Server]) -> dict[str, str]:
 
 
 def _unwritable(bundle: Bundle, servers: Sequence[Server]) -> dict[str, str]:
+    """With a bucket, a server of 0.6.0 needs no room, and has no such route."""
     reasons = {}
-    for server in () if bundle.machine().s3 else servers:
+    for server in servers:
         try:
             _call(bundle, server, f"probe?server={server.name}&shelf=raw", b"")
         except UnavailableError as error:
-            reasons[server.name] = f"its disk takes no measurements: {error}"
+            if not (bundle.machine().s3 and " answered 404 " in str(error)):
+                reasons[server.name] = f"its disk takes no measurements: {error}"
     return reasons
 
 

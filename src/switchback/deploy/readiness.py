@@ -5,7 +5,7 @@ import time
 
 from switchback.api.status import EMPTY, Tolerance
 from switchback.deploy.copies import SURVEY_S, Progress, await_copies, lacking_bytes
-from switchback.deploy.faults import faults, read_metadata
+from switchback.deploy.faults import faults, read_metadata, unlike_members
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.remote import ELECTION_S, launcher_state, running_peers
@@ -31,8 +31,8 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress, quick: bo
         if text != said:
             progress(said := text)
 
-    def await_servers(until_s: float) -> None:
-        while reasons := faults(bundle, servers):
+    def await_servers(until_s: float, compare: bool = False) -> None:
+        while reasons := faults(bundle, servers) or (unlike_members(bundle, servers) if compare else {}):
             lines = [f"{name}: {reason}" for name, reason in reasons.items()]
             if time.monotonic() > until_s:
                 raise UnavailableError("\n".join(["The install is not whole.", *lines]))
@@ -56,7 +56,8 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress, quick: bo
             "the logs name. Every server works, and all else has its copies. `switchback audit NAME` names "
             "the blocks."
         )
-    await_servers(max(deadline_s, time.monotonic() + _LEAST_SURVEY_S))  # Repair may have taken hours.
+    # Repair may have taken hours.
+    await_servers(max(deadline_s, time.monotonic() + _LEAST_SURVEY_S), compare=not quick)
     states = {server.name: launcher_state(tls, server) for server in servers}
     outdated = [name for name in states if states[name].fingerprint != install.bundle(name).fingerprint()]
     parts = [Part(name, state.zone, True, state.has_etcd, state.has_etcd) for name, state in states.items()]

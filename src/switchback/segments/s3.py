@@ -120,8 +120,7 @@ class S3Segments:
         self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
     ) -> list[Ref]:
         packs.check_sizes(segments)
-        if await self._lacks_room(kind):
-            raise DiskFullError("this server's disk has no room for copies of recent objects")
+        await self.require_room(kind)
         pack = packs.new_name(kind, random.SystemRandom(), group)
         data, refs = packs.encode(pack, 0, segments)
         if refs:
@@ -130,6 +129,10 @@ class S3Segments:
             await self._write(key_of(pack), data)
             await self._on_disk(lambda recent: recent.add(pack, data))
         return refs
+
+    async def require_room(self, kind: SegmentKind) -> None:
+        if await self._lacks_room(kind):
+            raise DiskFullError("this server's disk has no room for copies of recent objects")
 
     async def put_pack(
         self, pack: str, data: bytes, good: Spans, on_lack: Callable[[str], None] = lambda _: None

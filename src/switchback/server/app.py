@@ -62,10 +62,8 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         segments: DiskSegments | S3Segments
         if settings.s3:
             settings.data.mkdir(mode=0o700, parents=True, exist_ok=True)
-            segments, pack_routes = (
-                open_bucket(settings.s3, settings.install, meta.transact, settings.data),
-                [],
-            )
+            segments = open_bucket(settings.s3, settings.install, meta.transact, settings.data)
+            pack_routes = peer.bucket_routes(segments.require_room)
         else:
             disk = FolderDisk(settings.segments_dir)
             segments = DiskSegments(

@@ -14,6 +14,7 @@ from switchback.segments.pack import check_place
 from switchback.segments.replicated.channel import UPGRADE, Channel, Place
 from switchback.segments.replicated.https import ROOT
 from switchback.segments.replicated.local import LocalPacks
+from switchback.segments.store import SegmentKind
 from switchback.wire.frames import decode
 
 BODY_TIMEOUT_S = 60.0
@@ -75,6 +76,19 @@ def routes(local: LocalPacks) -> list[web.RouteDef]:
         web.post(ROOT + "/scrub", guarded(lambda _: local.scrub())),
         web.get(ROOT + "/inventory", guarded(inventory)),
     ]
+
+
+def bucket_routes(require_room: Callable[[SegmentKind], Awaitable[None]]) -> list[web.RouteDef]:
+    """A server that keeps its packs in a bucket may need room on its disk too."""
+
+    async def probe(_: web.Request) -> web.Response:
+        try:
+            await require_room("raw")
+        except UnavailableError as error:
+            return web.Response(status=507, text=str(error))
+        return web.Response()
+
+    return [web.post(ROOT + "/probe", probe)]
 
 
 async def _serve(channel: Channel, former: web.RequestHandler, local: LocalPacks) -> None:
