@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.changes import end_by_restore
 from switchback.schedule.versions import decode_history
 from switchback.wording.edits import describe_version
+from switchback.wording.states import standing
 from tests.fleet.test_live import create
 from tests.reports import logs
 
@@ -120,6 +122,11 @@ async def test_a_mark_never_shows_the_token_in_a_sources_name(tmp_path):
 def test_a_restore_denies_only_what_no_node_can_have_run(restored_s, ending):
     history = end_by_restore(logs.history(), {}, logs.T0 + restored_s * logs.S)
     assert describe_version(history, history.versions[0]).endswith(ending)
+
+
+def test_a_restore_says_on_what_the_end_of_treatment_rests():
+    ended = SimpleNamespace(loss=end_by_restore(logs.history(), {}, logs.T0 + 10 * logs.S).loss)
+    assert "unless an edit after the backup lengthened the lease" in standing(ended, "restored")
 
 
 def test_a_backup_has_no_webhook(one_server, cli, tmp_path):

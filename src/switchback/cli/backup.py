@@ -79,6 +79,8 @@ def restore(source: Path, folder: Path, servers: int | None, s3: Bucket | None, 
         lost = "" if first is None else f" Unsealed blocks are lost, from block {first} on."
         when = format_second(ended.leases_end_us)
         say(f"Ended {ended.name}.{lost} Even cut-off nodes run control by {when}.")
+    if restored.ended:
+        say("If an edit after the backup lengthened a lease, that is later by as much.")
     if any(ended.lost_from for ended in restored.ended):
         say("`switchback export` has the measurements that the backup had of the lost blocks.")
     say("Credentials are as they were then. Revoke again any that were revoked since.")

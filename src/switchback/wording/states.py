@@ -71,7 +71,8 @@ def standing(summary: Summary, phase: Phase) -> str:
     if loss := summary.loss:
         return (
             f"Ended by a restore at {instant(loss.restored_us)}. The blocks that the backup had not sealed "
-            f"are lost. Even cut-off nodes run control by {instant(loss.leases_end_us)}."
+            f"are lost. Even cut-off nodes run control by {instant(loss.leases_end_us)}, unless an edit "
+            "after the backup lengthened the lease."
         )
     if summary.halted_us is not None and summary.leases_end_us is not None:
         why = f", by itself: {summary.halted_itself}" if summary.halted_itself else ""
