@@ -12,6 +12,7 @@ from switchback.backup.folder import BackupFolder
 from switchback.backup.restore import restore
 from switchback.backup.target import Target
 from switchback.cli.client import Client
+from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
@@ -24,6 +25,7 @@ from tests.backup.test_restore import CLUSTERS, sealed_everywhere, seals, traffi
 from tests.creating import created
 from tests.fleet.test_live import create
 from tests.waiting import until
+from verification.harness.wall_clock import WallClock
 
 
 @pytest.fixture
@@ -161,3 +163,23 @@ def test_a_malformed_transaction_is_the_caller_s_fault(one_server):
     ):
         with pytest.raises(UnavailableError, match=r"answered 400 .*is not valid"):
             fetch(tls, url, body, token=manifest.server_token, timeout_s=60)
+
+
+def test_fleet_time_resumes_at_a_backup_that_is_ahead_of_the_wall_clocks(
+    one_server, sealed, other, cli, tmp_path, monkeypatch
+):
+    cli("backup", tmp_path / "backup")
+    one_server.down()
+    (wall := WallClock(tmp_path / "wall")).set(-1800)
+    with monkeypatch.context() as patch:
+        for name, value in wall.environment.items():
+            patch.setenv(name, value)
+        done = cli("restore", tmp_path / "backup", other.folder, "--servers", 1, "--json")
+    monkeypatch.setenv(CONFIG_VARIABLE, str(other.config_path))
+    assert until(lambda: Client().get("/v1/clock"))["from_us"] >= json.loads(done.stdout)["backup_us"]
+    assert seals("e") == sealed
+
+    until(lambda: cli("clock", "--accept", check=False).returncode == 0)
+    until(lambda: abs(Client().get("/v1/clock")["by_us"]) < 1e6)
+    assert seals("e") == sealed
+    cli("audit", "e")

@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Interval
-from switchback.server.catalog.catalog import EXPERIMENTS
+from switchback.server.catalog.catalog import EXPERIMENTS, restoration_puts
+from switchback.server.catalog.restore_state import Restoration
 from switchback.server.fleet_time import SET_BACK
 from tests.server.clients import started
 from verification.simulation.clocks import true_us
@@ -156,6 +157,20 @@ async def set_back_as_0_5_0(world, by_us, marks=True):
         server.core.time._time._heard.clear()
     if marks:
         await servers[0].process.spawn(servers[0].core.time._meta.transact(put={SET_BACK: b"{}"}))
+
+
+@pytest.mark.parametrize("servers", [1, 3])
+@pytest.mark.parametrize("done, by_s", [(False, 7200), (True, 0)])
+@simulated
+async def test_time_resumes_at_a_backup_that_is_ahead_only_while_it_is_restored(servers, done, by_s):
+    world = await started(servers)
+    server = world.install.machines["s1"].server
+    state = Restoration(done=done, backup="any", at_us=true_us() + 7200 * SECOND_US)
+    await server.process.spawn(server.core.time._meta.transact(put=restoration_puts(state)))
+    await asyncio.sleep(10)
+    for _ in range(60):
+        await asyncio.sleep(1)
+        assert errors_us(world) == pytest.approx([by_s * SECOND_US] * servers, abs=5 * SECOND_US)
 
 
 async def long_experiment(servers):

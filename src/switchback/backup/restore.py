@@ -2,6 +2,7 @@
 
 1. Every segment of the backup is checked, before the install is touched.
 2. The key `restore` closes the install to nodes and users. Every later write compares it.
+   If the backup is ahead of fleet time, that resumes where the backup left off.
 3. The packs go in. Each shard's log gets a checkpoint without its open blocks, which thus never seal.
    A bucket that may not sync is given time, and is read back.
 4. The metadata goes in, with every unfinished experiment ended. The last transaction opens the install.
@@ -22,6 +23,7 @@ from switchback.backup.folder import Backup, BackupFolder, describe_loss
 from switchback.backup.segments import FolderSegments
 from switchback.backup.snapshots import heads_of, policy_of, under
 from switchback.backup.target import Target
+from switchback.clock import SECOND_US
 from switchback.deploy.bundle import AWAIT_RESTORE
 from switchback.deploy.copies import Progress
 from switchback.deploy.initializing import UNINITIALIZED
@@ -141,6 +143,12 @@ async def _restore(
         begun = await _begin(target, backup)
         state, guard = restoration_in(begun), {RESTORE: begun.revision_of(RESTORE)}
         try:
+            if await target.now_us() < snapshot.at_us:
+                progress(
+                    "The backup is ahead of the servers' clocks, so fleet time resumes at "
+                    f"{format_instant(snapshot.at_us)}. Afterwards, check them with `switchback clock`."
+                )
+                await target.await_time(state.at_us)
             await _keep_removed(target, install)
             progress(f"Copying {sum(backup.packs.values()) / 1e6:,.0f} MB.")
             await target.take_packs(folder, backup.packs, needed)
@@ -212,10 +220,8 @@ async def _begin(target: Target, backup: Backup) -> Outcome:
             raise InputError(f"This install holds part of another backup, {state.backup}. {_NEVER}")
         _check_empty(outcome)
         if (now_us := await target.now_us()) < backup.snapshot.at_us:
-            raise InputError(
-                f"The servers' clocks say {format_instant(now_us)}, which is before the backup was made, at "
-                f"{format_instant(backup.snapshot.at_us)}. Set them right first. Nothing was changed."
-            )
+            # Nodes and buckets tell two restores of one backup apart by this time.
+            now_us = backup.snapshot.at_us + now_us % SECOND_US
         # No store makes a revision each microsecond, so this is past every history that has ended by now.
         revisions_before = max(now_us, backup.snapshot.revision)
         state = Restoration(backup=backup.id, at_us=now_us, revisions_before=revisions_before, apart=True)

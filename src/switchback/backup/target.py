@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
@@ -34,6 +35,7 @@ T = TypeVar("T")
 TRIES = 5
 CALL_TIMEOUT_S = 60
 SMALL_PACK_BYTES = 4 << 20
+_ASK_TIME_EVERY_S = 0.2
 
 
 async def _insist(attempt: Callable[[], Awaitable[T]]) -> T:
@@ -71,9 +73,21 @@ class Target:
         cleanup.push_async_callback(self._disks.close)
 
     async def now_us(self) -> int:
+        return await self._time_us(self._peers[0])
+
+    async def await_time(self, time_us: int) -> None:
+        """Until no server has an earlier one."""
+        deadline_s = time.monotonic() + CALL_TIMEOUT_S
+        for peer in self._peers:
+            while await self._time_us(peer) < time_us:
+                if time.monotonic() > deadline_s:
+                    raise UnavailableError(f"{peer.name} has not taken up the backup's time")
+                await asyncio.sleep(_ASK_TIME_EVERY_S)
+
+    async def _time_us(self, peer: Peer) -> int:
         async def ask() -> int:
-            if (now := (await _timed(ask_time(self._transport, self._peers[0]))).fleet) is None:
-                raise UnavailableError(f"{self._peers[0].name} does not know fleet time")
+            if (now := (await _timed(ask_time(self._transport, peer))).fleet) is None:
+                raise UnavailableError(f"{peer.name} does not know fleet time")
             return now.high_us
 
         return await _insist(ask)

@@ -275,6 +275,8 @@ class FleetTime:
             silent = [name for name, misses in self._health.contact.misses.items() if misses]
             time.seek(at, self._reached_us, silent, self._ends_us())
         if time.fix and at.keeper == self._membership.name:
+            if not (restoration := self._catalog.restoration).done:
+                time.resume_at(restoration.at_us, at.now_us)
             wanted = time.wanted_jump(at)
             time.keep(at, self._accepted)
             if wanted and (left := time.wanted_jump(at)):

@@ -10,6 +10,7 @@ its monotonic clock, and the others follow that server the way nodes do, ready t
 | SEEKING | No peer has, and its own clock has run on since all left off | SETTLED |
 | SEEKING | Nor that, and the nodes or the wall clocks give a start (`time_start`) | SET |
 | any other | It is the keeper, and an operator has accepted the wall clocks, which are ahead | SET |
+| any other | It is the keeper, and a restore has begun whose backup is later | SET |
 | any other | The wall clocks and a node agree that its monotonic clock has missed some time | SET |
 | any other | The other servers overrule it (`time_checks`) | the same, with their time |
 | any other | Its clock may have leapt (`time_gaps`) | SEEKING |
@@ -250,6 +251,11 @@ class TimeState:
             now = Interval(*(us + elapsed_us for us in fix.then)) if unbroken else fix.at(now_us)
             self.fix = Fix(now_us, _steered(now, jump.by_us if jump else 0, elapsed_us))
         self._kept = self.fix
+
+    def resume_at(self, time_us: int, now_us: int) -> None:
+        """The keeper goes on from where a backup left off, if that is ahead."""
+        if self.fix and time_us - self.fix.at(now_us).high_us > JUMP_US:
+            self._enter(State.SET, Fix(now_us, Interval(time_us, time_us)))
 
     def _enter(self, state: State, fix: Fix) -> None:
         self.fix, self._state, self._since_us = fix, state, fix.monotonic_us
