@@ -99,7 +99,6 @@ def test_it_gives_up_and_names_the_cause(monkeypatch, fault, cause):
     run()
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="It needs every server's answer at one moment.")
 def test_it_ends_though_starved_servers_never_all_know_at_once(monkeypatch):
     @simulated
     async def run():
@@ -109,5 +108,28 @@ def test_it_ends_though_starved_servers_never_all_know_at_once(monkeypatch):
         for turn, name in enumerate("abc"):
             install[name].local._lost_bytes = lambda turn=turn: None if len(rounds) % 3 == turn else 0
         await asyncio.wait_for(copies.await_copies(bundle, install.peers(), [], print), 200)
+
+    run()
+
+
+def test_no_answer_from_before_a_fault_counts(monkeypatch):
+    @simulated
+    async def run():
+        install = Install("abc")
+        await install.put("a")
+        bundle = reach(install, Policy, monkeypatch)
+        install["b"].local._lost_bytes = lambda: None
+        waiting = asyncio.create_task(copies.await_copies(bundle, install.peers(), [], print))
+        await asyncio.sleep(30)
+        install["a"].local._lost_bytes = lambda: None
+        install.kill("c")
+        await asyncio.sleep(10)
+        install.start("c")
+        for name in "bc":
+            install[name].local._lost_bytes = lambda: 0
+        await asyncio.sleep(60)
+        assert not waiting.done()
+        install["a"].local._lost_bytes = lambda: 0
+        assert await asyncio.wait_for(waiting, 10) == 0
 
     run()

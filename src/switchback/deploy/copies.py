@@ -57,6 +57,7 @@ async def await_copies(
     scrubs = _Scrubs(replicas, progress)
     try:
         said, said_s, clean_rounds, first = "", now_s(), 0, dict[str, Spans]()
+        last_answers: dict[str, int] = {}  # A server forgets its own whenever it misses a peer.
         while True:
             await asyncio.sleep(SURVEY_S)
             with contextlib.suppress(UnavailableError, TimeoutError):  # Inventories do not report deletions.
@@ -72,6 +73,9 @@ async def await_copies(
             short = [p for p in survey.short if not enough(layout, _holders(survey, p, first.get(p, ())))]
             answers = [view.lost_bytes for view in views.values()]
             clean_rounds = 0 if silent or short or unread else clean_rounds + 1
+            last_answers |= {name: v.lost_bytes for name, v in views.items() if v.lost_bytes is not None}
+            if clean_rounds < 3:
+                last_answers = {}
             if silent:
                 text = f"Waiting for {listed(silent)}."
             elif unread:
@@ -82,7 +86,7 @@ async def await_copies(
                     text += f" The disk is full or failing on {listed(unwritable)}."
             elif clean_rounds < 3:  # A survey judges what it saw one round before.
                 continue
-            elif all(answers) or set(answers) == {0}:
+            elif all(answers) or last_answers == dict.fromkeys(views, 0):
                 return max(filter(None, answers), default=0)
             else:
                 text = "Waiting for the servers to check that they have all that the logs name."
