@@ -1,5 +1,6 @@
 """A cache's forked child may serve without using its node, so it follows the flips and vouches by itself."""
 
+import asyncio
 import contextlib
 import os
 import signal
@@ -8,11 +9,13 @@ import subprocess
 import pytest
 
 from switchback.clock import SECOND_US
+from switchback.node.parent_watch import LOOK_S, PAUSED_LOOKS, ParentWatch
 from switchback.wire.batch import decode_batch
 from tests.node.processes import python, run
 from tests.node.test_deaths import deaths
 from tests.node.test_green import PATCHES
-from tests.waiting import until
+from tests.waiting import strike, until
+from verification.simulation.loop import simulated
 
 CACHE = """
 from switchback.node.parent_watch import LOOK_S
@@ -101,6 +104,29 @@ def test_a_worker_follows_once_its_parent_has_ended(platform, number):
         assert parent.stdout.readline() == b"control\n"
 
 
+def test_a_worker_follows_while_its_parent_is_paused(platform):
+    with cache_with_a_worker() as parent:
+        strike(parent, signal.SIGSTOP)
+        halt(platform)
+        assert parent.stdout.readline() == b"control\n"
+
+
+async def looks_until_changed(watch, beats):
+    if beats:
+        watch.beat()
+    for look in range(10 * PAUSED_LOOKS):
+        if not watch.is_unchanged():
+            return look
+        await asyncio.sleep(LOOK_S)
+
+
+@pytest.mark.parametrize(("beats", "looks"), [(True, None), (False, PAUSED_LOOKS)])
+@simulated
+async def test_a_child_waits_only_for_a_parent_that_runs(beats, looks):
+    with contextlib.closing(ParentWatch()) as watch:
+        assert await looks_until_changed(watch, beats) == looks
+
+
 @pytest.mark.parametrize("call", ["os.execv", "unwatched_execv"])
 def test_a_worker_follows_once_its_parent_runs_another_program(platform, call):
     with cache_with_a_worker(
@@ -129,6 +155,17 @@ os.wait()
 """
     assert run(CACHE + program).stdout == "['treatment'] 2\n"
     assert (len(platform.streams), deaths(platform)) == (1, [])
+
+
+def test_a_parent_beats_for_its_children(platform):
+    program = """
+if not os.fork():
+    while node._parent_watch._shared[1] < 3:
+        time.sleep(LOOK_S)
+    os._exit(0)
+os.wait()
+"""
+    run(CACHE + program)
 
 
 def test_a_child_that_closes_the_node_serves_nobody_and_is_left_alone(platform):

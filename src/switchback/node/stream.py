@@ -123,7 +123,9 @@ class Stream(GrantHolder):
         """Call this before a fork, while the loop stands still. What `on_flip` applied holds for no child."""
         if self.flipper and not self._closing:
             with contextlib.suppress(OSError):
-                self.parent_watch = self.parent_watch or ParentWatch()
+                if not self.parent_watch:
+                    self.parent_watch = ParentWatch()
+                    self._call_soon(self.parent_watch.beat)
                 self.pending_children.expect(
                     self.flipper.pending_once_called() if in_callback else self.flipper.pending_controls()
                 )
