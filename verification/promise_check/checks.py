@@ -221,13 +221,16 @@ def vouching(r: Record) -> Findings:
     """1. A cluster is excluded while a cache that sends no tokens has the other arm applied"""
     caches = [number for number, node in r.nodes.items() if node["cache"] and node["vouches"]]
     for (name, s), number in product(r.stored.items(), caches):
+        # If the cache leaves its arm inside a guard window, the rest of that window may stay washout.
+        is_washout = s["tally"] == TALLIES.index("washout")
+        since = np.where(is_washout, np.minimum(s["time"], r.guard_start(name, s["block"])), s["time"])
         rows = np.arange(len(r.sent["id"]))[r.span(number)]
         rows = rows[np.argsort(r.sent["asked"][rows])]
         registered = np.cumsum(r.stamp(name, "status")[rows] == CONFIRMED) > 0
         rows = rows[registered & (r.stamp(name, "applied")[rows] >= 0)]
         asked, applied = r.sent["asked"][rows], r.stamp(name, "applied")[rows]
         breaks_before = np.cumsum([0, 1, *((np.diff(applied) != 0) | (np.diff(asked) > DRIVER_US)), 1])
-        first, last = np.searchsorted(asked, [s["time"] - FLEET_ERROR_US, s["time"] + FLEET_ERROR_US])
+        first, last = np.searchsorted(asked, [since - FLEET_ERROR_US, s["time"] + FLEET_ERROR_US])
         wrong = breaks_before[last + 1] == breaks_before[first]
         wrong &= np.append(applied, -1)[first] != r.arms(name, s["cluster"], s["block"])
         wrong &= s["cluster"] == CLUSTERS.index(r.nodes[number]["cluster"])

@@ -223,7 +223,8 @@ def lies(r: Record) -> Iterator[Lie]:
     yield read_checks.results, read["results"]["seals"], "count", len(read["seals"]) + 1
     yield read_checks.results, read["results"]["seals"], "digest", "0" * 64
     grid = next(read["grid"] for read in r.of("blocks") if read["grid"])
-    yield read_checks.pages, grid["rows"], 0, grid["rows"][0][:-1] + "g"
+    arm = (ord(grid["rows"][0][-1]) - ord("a")) % 2
+    yield read_checks.pages, grid["rows"], 0, grid["rows"][0][:-1] + "hg"[arm]  # Sealed, on the other arm.
     story = next(read for read in r.of("story") if read["story"]["state"] != "sealed")
     yield read_checks.pages, story, "page_has_metric", True
     acts = r.of("acts")[0]

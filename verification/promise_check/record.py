@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from .diary import Diary, Event
-from .plan import ARMS, CLUSTERS, IDS_PER_NODE, ROW_FIELDS, STATUSES
+from .plan import ARMS, CLUSTERS, IDS_PER_NODE, ROW_FIELDS, SECOND, STATUSES
 
 Array = NDArray[Any]
 Columns = dict[str, Array]
@@ -65,6 +65,11 @@ class Record:
     def blocks_at(self, name: str, time_us: Array) -> Array:
         schedule = self.final[name]["schedule"]
         return np.asarray((time_us - schedule["start_us"]) // schedule["block_us"], int)
+
+    def guard_start(self, name: str, block: Array) -> Array:
+        schedule = self.final[name]["schedule"]
+        length = schedule["block_us"]
+        return np.asarray(schedule["start_us"] + (block + 1) * length - min(SECOND, length // 20))
 
 
 def _codes(column: Any, words: Any) -> Array:
