@@ -19,6 +19,7 @@ from switchback.clock import SECOND_US as S
 from switchback.errors import InputError
 from switchback.node.spool.folder import MemoryFolder
 from switchback.wire.batch import Death
+from switchback.wire.messages import ExperimentGrant
 from tests.agent.rig import ROOT, Agent, call, program
 from tests.node.test_deaths import batches
 from tests.node.world import World
@@ -119,6 +120,30 @@ def test_a_client_that_a_full_disk_could_not_keep_is_kept_at_its_next_call(tmp_p
         path.write_bytes(b"")
     first.hear(92, "calls")
     assert Keeper(tmp_path, 93).clients.names == ["calls"]
+
+
+@pytest.mark.parametrize(("silent_s", "dead"), [(4, ["web"]), (20, ["web"]), (40, [])])
+@simulated
+async def test_a_client_that_was_taken_over_is_no_death_in_a_later_block_than_its_own(
+    tmp_path, silent_s, dead
+):
+    with World() as world:
+        await asyncio.sleep(100)
+        config = world.link_config(SimulatedClock())
+        stream = open_stream(config, MemoryFolder(), "0" * 32, "agent", "app", takes_calls=True)
+        sending, shipper = asyncio.create_task(stream.link.run()), Shipper(stream, tmp_path, None, None)
+        now_us = stream.clock.monotonic_us()
+        shipper.clients.inherit("web", now_us - silent_s * S, now_us)
+        shipping = asyncio.create_task(shipper.run())
+        await asyncio.sleep(1)
+        granted = ExperimentGrant("e", stream.now().middle_us - 31 * S, 600 * S, 900 * S, 0, False, ())
+        stream.on_grant = lambda _: None
+        stream.grant_state = stream.grant_state._replace(experiments=(granted,))
+        await asyncio.sleep(20)
+        shipper.stop()
+        await shipping
+        await stream.close(sending, 5)
+    assert [death.node for each in batches(world.platform) for death in each.deaths or ()] == dead
 
 
 @pytest.mark.parametrize("has_closed", [False, True])

@@ -11,12 +11,14 @@ from blake3 import blake3
 from switchback.agent.apps.clients import Clients
 from switchback.agent.apps.measurements import Sorted, to_rows
 from switchback.agent.apps.receipts import Call, Receipt, Receipts
+from switchback.agent.series.stamps import blocks_at
 from switchback.agent.stream import AgentStream, CallRows
 from switchback.agent.targets.observer import Observations, Observer
 from switchback.clock import SECOND_US
 from switchback.durable import sync
 from switchback.errors import UnavailableError
 from switchback.timing import RECORD_WINDOW_US, next_turn_us
+from switchback.wire.batch import Death
 from switchback.wire.vouch import CallId
 
 MAX_WAITING_BYTES = 16 << 20
@@ -100,7 +102,19 @@ class Shipper:
     def _note_dead_clients(self) -> None:
         """Rows of unnamed clients say so themselves, so an agent that nobody records through hides none."""
         if self._receipts or self.clients.has_had_any:
-            self._stream.spool.note_deaths(*self.clients.take_dead(self._stream.clock.monotonic_us()))
+            dead = self.clients.take_dead(self._stream.clock.monotonic_us())
+            self._stream.spool.note_deaths(*filter(self._keeps_its_blocks, dead))
+
+    def _keeps_its_blocks(self, death: Death) -> bool:
+        """No death is dated before its stream began, and a later block may have the other arm.
+
+        The last agent is then named in the true block, as `lost` or as `unwatched`.
+        """
+        state, born_us = self._stream.grant_state, self._stream.spool.origin.born_us
+        if death.alive_us >= born_us or not (self._stream.ready and state.fix):
+            return death.alive_us >= born_us
+        alive, born = (blocks_at(state, us + state.fix.offset_us) for us in (death.alive_us, born_us))
+        return alive == born
 
     def _watermark_us(self, now_us: int) -> int:
         lag_us = self.clients.longest_lag_us(self._stream.clock.monotonic_us())

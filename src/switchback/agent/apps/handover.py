@@ -15,7 +15,7 @@ from switchback.agent.apps.clients import MAX_CLIENTS, Clients
 from switchback.clock import SECOND_US, Clock
 
 KEPT_US = 300 * SECOND_US
-"""No death is dated before its agent began, so after this it would fall in a block that it has no tie to."""
+"""After this, a client's block has probably ended, and no other may have its death."""
 
 
 def keep_clients(state_dir: Path, clients: Clients, clock: Clock) -> None:
