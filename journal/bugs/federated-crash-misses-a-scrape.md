@@ -11,6 +11,6 @@ Two jobs with one `instance` also shared one start.
 
 That made a death of a replica that is scaled in, and out again under its name, as a treatment with fewer replicas does at each flip. A model reader of the fix suspected it.
 Prometheus keeps a crashed target's `up` on the page, as 0, and drops that of one that leaves its list. So an instance whose `up` has been gone for over a minute is forgotten,
-as a scraped target is. With no `up`, the two have the same bytes, and the safe side is a death.
+as a scraped target is. With no `up`, the two have the same bytes, and within a block the safe side is a death.
 
 **Test.** `test_a_restart_that_misses_a_scrape_of_a_federating_prometheus_is_a_death`, and those after it. `test_a_federated_replica_that_is_scaled_in_and_later_out_under_its_name_has_not_died` is expected to fail with no `up`.

@@ -9,6 +9,7 @@ from prometheus_client.multiprocess import MultiProcessCollector
 from prometheus_client.values import MultiProcessValue
 
 from switchback.agent.series.cadence import Cadence
+from switchback.agent.series.exposition import START
 from switchback.agent.series.receiver import _Line
 from switchback.spans import union
 from tests.agent.series.meters import Bench, S, T, counter, gauge, level, ratio, request, same_bytes_as, us
@@ -216,11 +217,11 @@ def test_a_process_that_only_misses_a_scrape_of_a_federating_prometheus_has_not_
 
 
 def returns_to_a_federated_page(away_s, up_meanwhile, has_up=True):
-    """Replica a is away from 30 s on, and a new process then has its name."""
+    """Replica a is away from 10 s on, and a new process then has its name, all in one block."""
     bench = Bench(ratio("m", "asked", "asked"))
-    for at_s in range(0, 300, 15):
+    for at_s in range(0, 100, 5):
         samples = []
-        for each, start_s in ("b", -9), ("a", -50 if at_s < 30 else 25 + away_s):
+        for each, start_s in ("b", -9), ("a", -50 if at_s < 10 else 5 + away_s):
             if start_s < at_s:
                 samples += [
                     ("asked", each, at_s - start_s),
@@ -239,16 +240,63 @@ def returns_to_a_federated_page(away_s, up_meanwhile, has_up=True):
     "has_up", [True, pytest.param(False, marks=same_bytes_as("a crash and a slow restart"))]
 )
 def test_a_federated_replica_that_is_scaled_in_and_later_out_under_its_name_has_not_died(has_up):
-    assert not returns_to_a_federated_page(120, None, has_up).unread
+    assert not returns_to_a_federated_page(80, None, has_up).unread
 
 
 @pytest.mark.parametrize(
     ("away_s", "up_meanwhile", "has_up"),
-    [(45, None, True), (120, 0, True), (120, None, False)],
+    [(45, None, True), (80, 0, True), (80, None, False)],
     ids=["replaced within a minute", "listed and down", "no up"],
 )
 def test_a_federated_replica_that_is_not_shown_to_be_scaled_in_has_died(away_s, up_meanwhile, has_up):
     assert returns_to_a_federated_page(away_s, up_meanwhile, has_up).unread
+
+
+def away_from_a_federated_page(rule, from_s, to_s):
+    """Returns the bench, and its watermark before each page. Blocks last 100 s."""
+    bench, watermarks_s = Bench(rule), {}
+    for at_s in range(0, 300, 5):
+        starts_s = {"b": -9} | ({} if from_s <= at_s < to_s else {"a": -50 if at_s < from_s else to_s - 1})
+        lines = (
+            f'{name}{{instance="{each}"}} {value} {us(at_s) // 1000}\n'
+            for each, start_s in starts_s.items()
+            for name, value in (("asked", at_s - start_s), ("memory", 5), (START, T + start_s))
+        )
+        watermarks_s[at_s] = bench.watermark_us / S - T
+        bench.scrape(at_s, "".join(lines))
+    return bench, watermarks_s
+
+
+any_kind = pytest.mark.parametrize("rule", [ratio("m", "asked", "asked"), MEMORY], ids=["counter", "gauge"])
+
+
+@any_kind
+def test_a_block_waits_for_a_federated_process_that_crashes_just_before_its_end(rule):
+    bench, watermarks_s = away_from_a_federated_page(rule, 95, 140)
+    assert unread(bench.unread) == [(90, 140)] and watermarks_s[140] <= 90 and watermarks_s[150] >= 140
+
+
+@any_kind
+def test_a_federated_process_that_returns_once_its_block_has_gone_is_no_death_in_another(rule):
+    bench, watermarks_s = away_from_a_federated_page(rule, 95, 180)
+    assert not bench.unread and watermarks_s[175] >= 160
+
+
+@same_bytes_as("a replica that a treatment does without")
+def test_a_federated_process_with_no_up_that_is_down_until_well_into_the_next_block_has_died():
+    assert away_from_a_federated_page(ratio("m", "asked", "asked"), 20, 130)[0].unread
+
+
+@pytest.mark.parametrize(("own", "has_died"), [("app", False), ("", True)], ids=["its own", "none"])
+def test_a_restart_of_another_job_on_its_instance_is_a_death_only_for_a_series_with_no_job(own, has_died):
+    bench = Bench(ratio("m", "asked", "asked"))
+    for at_s in 0, 10:
+        samples = ("asked", own, at_s), (START, "app", T - 900), (START, "node", T + at_s - 5)
+        bench.scrape(
+            at_s,
+            "".join(f'{n}{{instance="host",job="{job}"}} {v} {us(at_s) // 1000}\n' for n, job, v in samples),
+        )
+    assert (bool(bench.unread), bench.stored["m"]) == (has_died, 10 * (not has_died))
 
 
 def test_another_job_on_its_instance_does_not_hide_a_restart():

@@ -17,7 +17,17 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from switchback.agent.series.points import MAX_SERIES, TOO_MANY, UP, Bucket, Page, Point, Series, process_of
+from switchback.agent.series.points import (
+    MAX_SERIES,
+    TOO_MANY,
+    UP,
+    Bucket,
+    Page,
+    Point,
+    Series,
+    process_of,
+    target_of,
+)
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.units import word_of
 from switchback.errors import InputError
@@ -187,11 +197,9 @@ def parse_exposition(body: bytes, rules: Rules, openmetrics: bool = False) -> Pa
             samples.times_us[series] = int(at_us)
     starts_us = {series: _time_us(point.total) for series, point in levels.items() if series.name == START}
     page.started_us = max(starts_us.values(), default=0)
-    page.starts_us = {
-        (process, dict(each.labels).get("job", "")): at_us
-        for each, at_us in starts_us.items()
-        if (process := process_of(each, levels[each].end_us))
-    }
+    for each, at_us in starts_us.items():
+        if process_of(each, end_us := levels[each].end_us):
+            page.starts_us[target_of(each)], page.sampled_us[target_of(each)] = at_us, end_us
     page.levels = [each for each in levels.items() if each[0].name in rules.gauges]
     if UP.name in rules.gauges and not any(series.name == UP.name for series in levels):
         page.levels.append((UP, Point(1.0)))

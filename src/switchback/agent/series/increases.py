@@ -31,7 +31,7 @@ from switchback.agent.series.points import (
     Reading,
     Series,
     identity_of,
-    process_of,
+    target_of,
 )
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.servers import Down, Servers
@@ -332,8 +332,10 @@ class Increases:
 
     def _change(self, reading: Reading, restarted: bool) -> None:
         """Another process has answered: a new one, or else one that lived beside the last."""
+        # A recording rule may have dropped the job.
+        targets = {*self.lives.restarted, *((instance, "") for instance, _ in self.lives.restarted)}
         for key, track in self._tracks.items():
-            if self.lives.restarted and process_of(track.series, track.end_us) not in self.lives.restarted:
+            if self.lives.restarted and target_of(track.series) not in targets:
                 continue
             if restarted:
                 self._doubts.append(Doubt(track.series, track.from_us, reading.high_us, RESTARTED, died=True))

@@ -1,15 +1,32 @@
 """Whether a page is of the same process, and the same server behind it, as the last. No I/O."""
 
 from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Literal
 
-from switchback.agent.series.points import CLOCK_SLACK_US, MEMORY, UP, Page, Reading
+from switchback.agent.series.points import CLOCK_SLACK_US, MEMORY, UP, Page, Reading, target_of
 from switchback.agent.series.turnover import REPLACED_WITHIN_US
 from switchback.spans import Span
 from switchback.wire.series import is_same_start
 
 Change = Literal["restarted", "returned"]
 """A new process has answered, or one that lived beside the last."""
+Target = tuple[str, str]
+
+
+@dataclass
+class _Instance:
+    """A process whose samples a page passes on, as `/federate` does."""
+
+    start_us: int
+    alive_us: int
+    had_up: bool
+    absences: int = 0
+    """The pages in a row that have lacked it, since `left_us`. A process that has crashed misses some."""
+    left_us: int = 0
+    unlisted_us: int = 0
+    """Since when they have lacked its `up`, which a crash would leave there as 0. See `turnover`."""
 
 
 class Lives:
@@ -19,13 +36,9 @@ class Lives:
         self.was_refused = False
         """Nothing listened at its address, so whatever answers next may be a new process."""
         self._started_us = self._newest_start_us = 0
-        self.restarted: set[str] = set()
-        """Of the instances on the latest page, if that passes on other processes' samples."""
-        self._starts_us: dict[tuple[str, str], int] = {}
-        self._absences: dict[tuple[str, str], int] = {}
-        """The pages in a row that have lacked each. A process that has crashed misses some."""
-        self._unlisted_us: dict[tuple[str, str], int | None] = {}
-        """For those that have had an `up`, since when pages have lacked it. A crash leaves it there, as 0."""
+        self.restarted: dict[Target, int] = {}
+        """If the latest page passes on other processes' samples: the last sign of life of each that has."""
+        self._instances: dict[Target, _Instance] = {}
         self._servers: deque[str] = deque(maxlen=MEMORY)
 
     def see(self, reading: Reading, read_us: int) -> Change | None:
@@ -33,8 +46,7 @@ class Lives:
         started_us, server, servers = reading.page.started_us, reading.page.server, self._servers
         self.is_anonymous = reading.whole and reading.page.is_anonymous
         change: Change | None = None
-        self._see_instances(reading.page.starts_us)
-        self._forget_scaled_in(reading)
+        self._see_instances(reading)
         if reading.page.starts_us:
             change = "restarted" if self.restarted else None
         elif started_us and self._started_us and not is_same_start(started_us, self._started_us):
@@ -50,23 +62,38 @@ class Lives:
             servers.append(server)
         return change
 
-    def _see_instances(self, starts_us: dict[tuple[str, str], int]) -> None:
-        before_us = self._starts_us
-        both, absent = before_us.keys() & starts_us.keys(), before_us.keys() - starts_us.keys()
-        self.restarted = {each[0] for each in both if not is_same_start(before_us[each], starts_us[each])}
-        self._absences = {each: self._absences.get(each, 0) + 1 for each in absent}
-        self._starts_us = {each: before_us[each] for each in absent if self._absences[each] < MEMORY}
-        self._starts_us |= starts_us
+    def awaited_from_us(self, now_us: int) -> list[int]:
+        """A process that has left the page may have crashed, which only its return can show."""
+        absent = (each for each in self._instances.values() if each.absences)
+        return [each.alive_us for each in absent if now_us - each.left_us <= REPLACED_WITHIN_US]
 
-    def _forget_scaled_in(self, reading: Reading) -> None:
-        """As in `turnover`, one that leaves the list and is not soon replaced has not died."""
-        ups = (dict(each.labels) for each in reading.page.ups if self._starts_us and each.name == UP.name)
-        listed = {(labels.get("instance", ""), labels.get("job", "")) for labels in ups}
-        before_us, self._unlisted_us = self._unlisted_us, dict.fromkeys(listed & self._starts_us.keys())
-        for each in (before_us.keys() - listed) & self._absences.keys() & self._starts_us.keys():
-            since_us = self._unlisted_us[each] = before_us[each] or reading.low_us
-            if reading.low_us - since_us > REPLACED_WITHIN_US:
-                del self._starts_us[each]
+    def forget_absent(self, is_too_late: Callable[[int], bool]) -> None:
+        """By their last signs of life. A death that can no longer count in its own block counts in none."""
+        self._instances = {
+            target: each
+            for target, each in self._instances.items()
+            if not (each.absences and is_too_late(each.alive_us))
+        }
+
+    def _see_instances(self, reading: Reading) -> None:
+        page, now_us, before = reading.page, reading.low_us, self._instances
+        listed = {target_of(each) for each in page.ups if each.name == UP.name}
+        self.restarted = {
+            target: before[target].alive_us
+            for target, start_us in page.starts_us.items()
+            if target in before and not is_same_start(before[target].start_us, start_us)
+        }
+        self._instances = {
+            target: _Instance(start_us, page.sampled_us[target] + reading.shifts_us[0], target in listed)
+            for target, start_us in page.starts_us.items()
+        }
+        for target in before.keys() - page.starts_us.keys():
+            each = before[target]
+            each.absences, each.left_us = each.absences + 1, each.left_us or now_us
+            each.unlisted_us = (each.unlisted_us or now_us) if each.had_up and target not in listed else 0
+            was_scaled_in = each.unlisted_us and now_us - each.unlisted_us > REPLACED_WITHIN_US
+            if each.absences < MEMORY and not was_scaled_in:
+                self._instances[target] = each
 
 
 class Starts:

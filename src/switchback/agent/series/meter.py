@@ -134,7 +134,8 @@ class Meter:
             self.forget_process()
         if restarted and self._levels.has_shown_any:
             self._levels.interrupt()
-            self._unread = [*union(self._unread, [(read_us or reading.low_us, reading.high_us)])]
+            from_us = min([read_us or reading.low_us, *self.increases.lives.restarted.values()])
+            self._unread = [*union(self._unread, [(from_us, reading.high_us)])]
         self._levels.see(reading, rules, longest_us, self.increases.down)
         self.shown.see(reading, longest_us)
         self._readings, page = self._readings + 1, reading.page
@@ -223,7 +224,10 @@ class Meter:
         self._settle_gauges(stamps, earliest_us, read_us, settled)
         self._name_gauges_before_first_export(stamps, read_us, settled)
         self.complete_us = min(complete_us, self._levels.complete_us)
-        settled.watermark_us = min([self.complete_us, *self._held_from_us])
+        awaited_us = [] if final else self.increases.lives.awaited_from_us(self._now_us)
+        settled.watermark_us = min([self.complete_us, *self._held_from_us, *awaited_us])
+        open_blocks = stamps.blocks_at(passed_us := max(settled.watermark_us, earliest_us))
+        self.increases.lives.forget_absent(lambda us: us < passed_us and stamps.blocks_at(us) != open_blocks)
         return settled
 
     def _ready(self, interval: Interval, final: bool) -> Interval:

@@ -136,6 +136,12 @@ def process_of(series: Series, time_us: int) -> str:
     return dict(series.labels).get("instance", "") if time_us and not series.shared else ""
 
 
+def target_of(series: Series) -> tuple[str, str]:
+    """The instance and job of a series on such a page."""
+    labels = dict(series.labels)
+    return labels.get("instance", ""), labels.get("job", "")
+
+
 @dataclass
 class Page:
     """What a source said at once, of the metrics that are wanted."""
@@ -155,7 +161,9 @@ class Page:
     started_us: int = 0
     """When the process began, by its own clock, if it says."""
     starts_us: dict[tuple[str, str], int] = field(default_factory=dict)
-    """The same for each process whose samples it passes on, by instance and job. See `process_of`."""
+    """The same for each process whose samples it passes on, by `target_of`."""
+    sampled_us: dict[tuple[str, str], int] = field(default_factory=dict)
+    """When each of those last answered, by the page's clock."""
     server: str = ""
     """What names this run of the server behind an exporter, if it says."""
     ups: dict[Series, bool] = field(default_factory=dict)
