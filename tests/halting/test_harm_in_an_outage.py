@@ -25,8 +25,10 @@ metrics.error = {{ better = "lower", halt_above = 0.05 }}
 
 @pytest.fixture
 def node(install, tmp_path):
-    """It runs treatment."""
+    """It runs treatment. A server is ready before its harm watch, which cannot start without etcd."""
     install.up(3)
+    logs = list(install.folder.glob("servers/*/log"))
+    until(lambda: any("now watching for harm" in log.read_text() for log in logs))
     create_file_soon(FILE.format, 8)
     with ExitStack() as stack:
         nodes = [switchback.connect(cluster, spool_dir=tmp_path / "spool") for cluster in "ab"]
