@@ -48,3 +48,23 @@ Of 200 draws by 8 processes, 17 were repeats before, and none after. A server th
 
 Several tests create an experiment that starts 3 or 4 s later. They now create it again if a stall has made that too late (`tests/creating.py`). Those that
 allow 5 to 20 s do not, and a stall after the creation can still cost any of them its first blocks. None failed so in these runs. The longest test took 134 s and the workers were busy for 81% of the first run, so I did not reorder the tests or add workers.
+
+## The last search
+
+Whole runs and repeats, at loads of 100 to 260 on 32 cores.
+
+| Test | How often | Cause | Now |
+|---|---|---|---|
+| `test_an_opening_in_a_lost_sector_is_not_one_from_before_init` | 4 of 40 | etcd was killed between its pages and its root, and the product [misread that file](bugs/bad-sector-is-taken-for-another-history.md). | The product is fixed, and 40 runs passed. |
+| `test_a_payload_of_any_blocks_is_one_frame_that_reads_back` | The 12th run | One input that it can draw is past the limit of a payload, and is rightly refused. | It demands that refusal. Both sides of the limit are fixed examples. |
+| `test_harm_is_withdrawn_while_etcd_is_down_and_the_suspension_is_stored_later` | Once | The harm watch took 17 s to start, and etcd was paused first. The owners withheld treatment, as they should, so no suspension was stored. | The set-up waits for the watch, and 20 runs passed. |
+
+Unless `CI` is set, property tests draw new inputs in each run. Of the other 32, 24 passed 145 runs, and the rest at least 25.
+
+These are traced, and left as they are.
+
+| Test | Cause |
+|---|---|
+| The promise check, once | An 18 s restart held up its `mark`, so its last crash came after the nodes' end, and nobody adopted that spool. The faults must be about 20 s late for that. |
+| `test_one_of_many_racing_writers_wins[etcd]`, once | One of 20 TLS handshakes at once outlasted the store's limit on connecting. Only a longer limit would help. |
+| The Valkey example's test | It did not fail in 12 runs, but one used 96% of the limit: its interval happened to be half as wide as usual. The truth varies by 0.4 points between runs, and no interval covers that. It comes from the LRU copy, whose hit rate stays at one level throughout a run, between 47.7 and 49.8%. Leaving out the failover changed the truth by at most 0.2. Why the level differs is not known. |
