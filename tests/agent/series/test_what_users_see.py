@@ -1,5 +1,6 @@
 """With real agents and a server: what `results`, `status` and the OTLP port say about series."""
 
+import contextlib
 import json
 import random
 import threading
@@ -10,6 +11,8 @@ import urllib.request
 import pytest
 from google.rpc.status_pb2 import Status
 
+from switchback.cli.client import Client
+from switchback.errors import NotFoundError, UnavailableError
 from tests.agent.rig import Agent, call, free_port
 from tests.agent.series.meters import T, counter, request
 from tests.agent.series.targets import text
@@ -107,20 +110,17 @@ def test_fewer_replicas_are_a_gain_and_no_deaths(rig, serve):
     table += "".join(
         f'{how} = {{ better = "lower", series = "memory", gauge = "{how}" }}\n' for how in ("mean", "sum")
     )
-    rig.create(
-        "e",
-        "3s",
-        "",
-        (),
-        clusters=("a",),
-        washout="1500ms",
-        table=f"[metrics]\n{table}",
-        more='settles_within = "1s"',
-    )
-    schedule = rig.json("schedule", "e", "--all")
+
+    def scheduled():
+        """Over HTTP, since a command can take so long to start that several blocks' turns fall in one."""
+        with contextlib.suppress(NotFoundError, UnavailableError):
+            return Client().get("/v1/experiments/e/schedule")
 
     def scale():
         """Until there are numbers, since a pair that is lost must be made up for."""
+        while not (schedule := scheduled()):
+            if done.wait(0.1):
+                return
         for block, arm in enumerate(schedule["arms"]["a"].upper()):
             if done.wait(schedule["start_us"] / 1e6 + 3 * block + 0.1 - time.time()):
                 return
@@ -130,10 +130,13 @@ def test_fewer_replicas_are_a_gain_and_no_deaths(rig, serve):
                 pods.append(pod())
             write_list()
 
-    done = threading.Event()
+    done, more = threading.Event(), 'settles_within = "1s"'
     (scaler := threading.Thread(target=scale)).start()
     try:
-        rig.sealed_past("e", "a", schedule["start_us"] / 1e6 + 3 * 11)
+        rig.create(
+            "e", "3s", "", (), clusters=("a",), washout="1500ms", table=f"[metrics]\n{table}", more=more
+        )
+        rig.sealed_past("e", "a", until(scheduled)["start_us"] / 1e6 + 3 * 11)
         rows, _ = results(rig)
     finally:
         done.set()
