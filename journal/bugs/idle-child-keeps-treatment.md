@@ -25,12 +25,17 @@ was a death only if it had been born on treatment. Its stream now tells of none 
 A child that `on_flip` itself forks cannot follow, since its callback would fork another. It is taken to have the settings of that call. So if that was for treatment, it keeps the pipe
 until it ends, closes the node or uses it. A pool that is replaced at each flip holds up no halt. One that is only resized does, unless its workers close the node.
 
-**Still open:** nobody speaks for such a child, or for a frozen one, once its parent has ended. A frozen one serves nothing, and follows as soon as it wakes. Two designs were ruled out on paper:
+**Still open:** nobody speaks for such a child, or for a frozen one, once its parent has ended. A frozen one serves nothing, and follows as soon as it wakes. Two designs were ruled out:
 
 | Design | Why not |
 |---|---|
 | An exiting parent's last report keeps the duty. | A container's other processes are killed just after its first has ended. So each deploy on treatment would leave a debt that only an operator can clear. A killed parent reports nothing. |
 | Children lock their parent's spool, and nobody closes its stream meanwhile. | In the same deploy the spool goes with the container, so the stream falls silent and holds up its blocks. |
+
+The node's half of the first was later built: an exiting parent waited up to 2 s for its children, and then kept their duties in its last report. Both cases of the expected failure passed.
+We then stopped a healthy parent with SIGTERM, and killed its children once it had ended, as a container does. Idle workers and a `multiprocessing` pool left no duty in 8 runs. A pool that `on_flip`
+had forked left one in 4 of 4, where today none is left, and its parent took the whole 2 s. The servers get the same bytes whether those children are then killed or live on. So `halt` would fail after
+each such deploy until an operator marked the node, and the change was not kept.
 
 ## Test
 

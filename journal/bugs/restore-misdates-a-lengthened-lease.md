@@ -6,6 +6,6 @@
 
 **Cause.** The edit was lost with the rest of that history. The restored install has the same bytes with it and without it.
 
-**Fix.** Both now say on what T rests. The date itself cannot be known. The only sure one is a day later, the longest lease, and would fail every `halt` and block every new experiment on that setting for a day after each restore. We did not build that.
+**Fix.** Both now say on what T rests. The date itself cannot be known. The only sure one is a day later, the longest lease, and would block every new experiment on that setting for a day after each restore. We did not build that, but [`halt` exits with 1 for that day](halt-trusts-the-lease-in-a-backup.md).
 
 **Test.** `test_a_restore_says_on_what_the_end_of_treatment_rests`.
