@@ -101,7 +101,7 @@ HARMS = [
 ]
 
 
-@pytest.mark.parametrize("seed", range(300))
+@pytest.mark.parametrize("seed", [*range(300), 5001139, 5001277, 5001740, 5002979])
 def test_no_limit_stray_value_or_restart_turns_a_suspension_into_none(seed):
     random = np.random.default_rng(seed)
     metric, draw, limits = HARMS[seed % len(HARMS)]
@@ -114,6 +114,17 @@ def test_no_limit_stray_value_or_restart_turns_a_suspension_into_none(seed):
     restart_s = 10 * random.integers(4, 16) + 5 if random.random() < 0.5 else None
     found = suspension(metric, draw, stray, restart_s, seed)
     assert found and 0 < found[0] <= plain_s + 60, (metric, stray, restart_s)
+
+
+@pytest.mark.parametrize("value", [3e4, 1e8])
+@pytest.mark.parametrize(("metric", "draw"), [harm[:2] for harm in HARMS])
+def test_a_stray_value_in_the_first_look_at_control_does_not_become_usual(metric, draw, value):
+    assert suspension(metric, draw, (10, value))[0] == suspension(metric, draw)[0]
+
+
+@pytest.mark.parametrize("value", [6e4, 1e8])
+def test_a_stray_value_just_after_a_restart_does_not_make_a_metric_pass_for_lumps(value):
+    assert suspension(Metric("higher"), level(100, 5), (150, value), restart_s=145)[0] <= 70
 
 
 @pytest.mark.parametrize("second", [10, 60, 130])

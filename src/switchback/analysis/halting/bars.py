@@ -134,20 +134,21 @@ class Bars:
         self.may_be_a_stray &= ~known
         self._no_shares.assume_common(~cells.moved(old.is_share, True))
         self._negative.assume_common(cells.moved(old._signed, False))
-        self._lumps.assume(cells.moved(old._lumps.size, 0))
+        self._lumps.assume(cells.moved(old._lumps.learned, np.nan))
         self._set_kinds()
 
     def levels(self) -> Floats:
         """All that it has learned, by part, cluster and signal."""
         rest = self._untreated_s, self.lowered, self.is_share, self._signed, self.only_treated
-        return np.concatenate([self._sums, self._former, rest, [self._lumps.size]])
+        return np.concatenate([self._sums, self._former, rest, [self._lumps.learned]])
 
     def restore(self, levels: Floats) -> None:
         """From `levels`. A cell of which they know nothing stays as it is."""
         known = levels[1] > 0
         self._sums[:, known], self._former[:, known] = levels[:4, known], levels[4:8, known]
         untreated_s, lowered, is_share, signed, only_treated = levels[8:13]
-        self._lumps.assume(levels[13:14].sum(axis=0))  # Older formats have none.
+        for sizes in levels[13:14]:  # Older formats have none.
+            self._lumps.assume(sizes)
         self._untreated_s[known], self.lowered[known] = untreated_s[known], lowered[known]
         self._no_shares.assume_common(is_share == 0)
         self._negative.assume_common(signed == 1)
@@ -218,6 +219,7 @@ class Bars:
         self._wild.add((distance > tame) & ~bad, heard, passed_s)
         self._negative.add(self._surely_negative(reading, treated[:, None], calm, bad), heard, passed_s)
         stray, erratic = (reading[0] < 0) & ~self._negative.common, self._wild.common | self.traffic
+        stray |= np.isnan(self.usual) & ~treated[:, None] & self._may_hold_a_stray
         most = np.where(erratic, self._furthest(reading, self.usual), tame)
         distance = np.fmin(distance, np.where(erratic, np.fmax(2 * self.gap * reading[1], 3 * event), tame))
         total = np.where(np.isnan(expected), reading[0], reading[0].clip(expected - most, expected + most))
@@ -267,6 +269,12 @@ class Bars:
             self._treated_level[replaced] = np.nan
         self.lowered &= ~(untreated & calm & (self._untreated_s > DOUBTED_S))
         return np.asarray(undone)
+
+    @property
+    def _may_hold_a_stray(self) -> Flags:
+        """The last look rests on a few values, and too few looks have come to say if that is usual."""
+        own = self._lumps.own
+        return np.asarray((own > self.is_share) & ~self._lumps.is_known)
 
     def _excess(self, reading: Floats) -> Floats:
         return np.asarray(self.sign * (reading[0] - self.bar * reading[1]))

@@ -78,6 +78,11 @@ class Lumps:
     def is_known(self) -> Flags:
         return np.asarray(self._latest[..., MOST_STRAYS] >= 0)
 
+    @property
+    def learned(self) -> Floats:
+        """The size, for `assume`. It is 0 only if there are known to be no lumps, and otherwise NaN."""
+        return np.where(self.is_known | (self.size > 0), self.size, np.nan)
+
     def add(self, reading: Floats, squares: Floats, usual: Floats, may_be_harm: Flags) -> None:
         """What may be harm counts only until a size is known, and only for a metric that can be all zeros."""
         filled, total = reading[0] != 0, np.fmax(np.abs(reading[0]), np.abs(usual) * reading[1])
@@ -96,6 +101,6 @@ class Lumps:
         self.size = np.fmax(lower_median(self._latest), 0) * (self._is_good | self.is_known)
 
     def assume(self, sizes: Floats) -> None:
-        """On the word of an earlier watch."""
-        known = sizes > 0
+        """On the word of an earlier watch. Its 0 denies a good thing the benefit of its very first."""
+        known = (sizes > 0) | ((sizes == 0) & self._is_good)
         self._latest[known], self.size[known] = sizes[known, None], sizes[known]
