@@ -328,6 +328,23 @@ def test_a_stream_that_raises_beneath_starlette_s_own_middleware_is_an_error(nod
     assert [row["error"] for row in node.rows] == [raises == "in the body"]
 
 
+@simulated
+@pytest.mark.parametrize("has_a_layer", [False, True])
+async def test_a_background_task_that_raises_at_once_leaves_a_whole_stream_no_error(node, has_a_layer):
+    async def body():
+        yield b"ok"
+
+    async def task():
+        raise KeyError
+
+    app = StreamingResponse(body(), background=BackgroundTask(task))
+    app = BaseHTTPMiddleware(app, lambda request, call_next: call_next(request)) if has_a_layer else app
+    scope = {"type": "http", "method": "GET", "path": "/", "headers": [], "query_string": b""}
+    with pytest.raises(KeyError):
+        await AsgiMiddleware(app, node)(scope, asyncio.Event().wait, lambda _: asyncio.sleep(0))
+    assert [row["error"] for row in node.rows] == [False]
+
+
 def test_a_metric_s_name_may_be_a_member_of_an_enum(node):
     metric = Enum("Metric", {"HIT": "hit"}, type=str)
     list(WsgiMiddleware(lambda *_: current().metrics.update({metric.HIT: 1}) or [], node)({}, None))

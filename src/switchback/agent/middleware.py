@@ -9,6 +9,7 @@ import io
 import os
 import stat
 import sys
+import traceback
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sized
 from typing import Any, Generic, TypeVar
 
@@ -75,9 +76,9 @@ class AsgiMiddleware(_Middleware[AsgiApp]):
         running.set(visit or outer)
         try:
             await self._app(scope, receive, send)
-        except Exception:
+        except Exception as error:
             if exchange:
-                exchange.record_held(raised=True)
+                exchange.record_held(raised=not _is_from_a_background_task(error))
             raise
         finally:
             running.set(outer)
@@ -87,6 +88,12 @@ class AsgiMiddleware(_Middleware[AsgiApp]):
                 exchange.record_held()
             if visit and not visit.ended:
                 visit.finish(failed=True)
+
+
+def _is_from_a_background_task(error: Exception) -> bool:
+    """Starlette runs one only after a whole response."""
+    frames = traceback.walk_tb(error.__traceback__)
+    return any(frame.f_globals.get("__name__") == "starlette.background" for frame, _ in frames)
 
 
 def _below(prefix: str, path: str) -> str:
