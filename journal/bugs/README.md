@@ -17,6 +17,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Under ASGI, a client's hang-up was not `abandoned`, and could be an `error`](asgi-hang-up-unseen.md)
 - [`audit` passed over damaged late rows](audit-misses-damaged-late-rows.md)
 - [A damaged checkpoint fails some scans of sound blocks (open)](audit-passes-a-damaged-checkpoint.md)
+- [A background task that raised made a whole stream an error](background-task-made-a-stream-an-error.md)
 - [A backlog of short blocks got the owner killed for ever](backlog-kills-the-owner.md)
 - [Behind a backlog on slow links between servers, nothing was acknowledged for 50 s](backlog-stalls-answers.md)
 - [A backup did not name a damaged experiment](backup-calls-a-damaged-experiment-whole.md)
@@ -36,7 +37,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A change that is undone between two `--read`s goes unseen](change-undone-between-two-reads.md)
 - [The chart's lone server served a snapshot of its volume](chart-s-lone-server-serves-an-older-volume.md)
 - [Two faults of children that are forked on treatment](children-forked-on-treatment.md)
-- [A named client that is killed with its agent is no death (open)](client-killed-with-its-agent.md)
+- [A named client that was killed with its agent was no death](client-killed-with-its-agent.md)
 - [`clock --accept` ran a finished experiment again](clock-accept-reruns-finished-experiment.md)
 - [Fleet time jumped while blocks still waited for a node that was cut off](clock-jump-excludes-backlog.md)
 - [After a clock was set back, new blocks counted as expired](clock-set-back-expires-new-blocks.md)
@@ -81,7 +82,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Removing a guardrail or a cluster turned harmful into Ship it](edit-cleared-harm.md)
 - [`remove` blamed a sound server during an election](election-blames-a-sound-server.md)
 - [Nodes ignored the grants of an install that started again empty](emptied-install-cannot-grant.md)
-- [A majority of etcd's members can return with empty disks, and nobody is told (open)](emptied-majority-rejoins-in-silence.md)
+- [A majority of etcd's members returned with empty disks, and nobody was told](emptied-majority-rejoins-in-silence.md)
 - [An emptied metadata file started a new install](empty-metadata-starts-afresh.md)
 - [A run that ended while suspended was advised to run again](ended-while-suspended.md)
 - [`on_flip` could not restore control at SIGTERM, or at an ordinary exit](ending-cannot-run-on-flip.md)
@@ -100,6 +101,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`status` reported a false loss after a restart](false-loss-after-a-restart.md)
 - [Seven cases in existing metrics have the same bytes as their opposites](faults-that-look-healthy.md)
 - [Behind `/federate`, a crash that missed a scrape was no death](federated-crash-misses-a-scrape.md)
+- [Behind `/federate`, treatment's crashes were charged to control](federated-crash-was-charged-to-control.md)
 - [Behind `/federate`, a gauge's mean was a sum](federated-mean-was-a-sum.md)
 - [Too few events gave intervals of almost no width](few-events-had-no-error.md)
 - [Three ways in which the first line misled](first-line-misled.md)
@@ -136,10 +138,12 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`halt` forgets a server, or waits for a hung `--read`](halt-forgets-a-target.md)
 - [After a restore, `halt` passed over a cluster that a lost edit had added](halt-misses-a-cluster-added-after-the-backup.md)
 - [`halt` exited with 0 over a cache on treatment](halt-over-a-cache-on-treatment.md)
+- [A report of `halt` exiting with 0 over a node that had just frozen (not reproduced)](halt-over-a-node-that-had-just-frozen.md)
 - [`halt` through a server of 0.4.0 overlooked a killed driver](halt-through-an-old-server.md)
 - [`halt` passed over a setting that no agent had handed to a successor](halt-trusted-a-successor.md)
 - [`halt` exited with 0 while a node that never heard of it handed out treatment](halt-trusts-a-late-batch.md)
 - [`halt` exited with 0 while an `on_flip` setting stayed on treatment](halt-trusts-on-flip-nodes.md)
+- [After a restore, `halt` trusted the lease that the backup had](halt-trusts-the-lease-in-a-backup.md)
 - [A halt's block had two labels](halted-block-had-two-labels.md)
 - [At the limit of 64, a halted experiment pushed a running one out of the grant](halted-run-takes-a-running-ones-grant.md)
 - [A process that hung at its first request was in no count](hang-at-the-first-request.md)
@@ -203,6 +207,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server's live process was not found](live-process-is-not-found.md)
 - [A cluster that was left alone seemed to have carry-over](lone-cluster-seemed-to-carry-over.md)
 - [A verified backup of a long history could not be restored](long-history-cannot-be-restored.md)
+- [A job that shut down after 58 s or more was a death](long-job-was-a-death.md)
 - [A long request across an agent's flip was included under the other arm](long-request-across-a-flip.md)
 - [Agents that each scraped their own 127.0.0.1 counted one machine](loopback-targets-count-one-machine.md)
 - [After a restore that lacked a pack, `wait` called the install whole](lossy-restore-called-whole.md)
@@ -237,7 +242,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An old folder outranked a successor that followed within a second](old-folder-outranks-a-word-within-a-second.md)
 - [An old `--read` value was taken for a finished change](old-reading-taken-for-a-finished-change.md)
 - [An old server's write drops a halt's verdict (open)](old-server-drops-a-halt-s-verdict.md)
-- [Three servers start from older copies of all their data folders (open)](older-folders-of-every-server.md)
+- [Three servers started from older copies of all their data folders](older-folders-of-every-server.md)
 - [An older copy of the metadata was served as current](older-metadata-served.md)
 - [Older seals drowned requests that hung until a flip](older-seals-drowned-hung-requests.md)
 - [A callback that needed one of the loop's tasks left treatment on at exit](on-flip-needs-a-cancelled-task.md)
@@ -267,6 +272,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server's pause was made up twice](pause-is-made-up-twice.md)
 - [A paused or starved door kept a halt from its nodes](paused-door-delays-a-halt.md)
 - [A time keeper whose clock stood still set the whole fleet back](paused-keeper-sets-time-back.md)
+- [A paused parent kept its idle children on treatment](paused-parent-keeps-its-children-on-treatment.md)
 - [A paused worker held up its own replacement](paused-worker-holds-up-its-replacement.md)
 - [An edit that was pending at a halt was applied after it](pending-edit-applied-after-halt.md)
 - [Pins piled up until nothing could expire](pins-stop-expiry.md)
@@ -280,6 +286,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Workers that became another user had no spool](preloaded-workers-have-no-spool.md)
 - [`up` could take a port from another install's starting server](probe-takes-a-starting-servers-port.md)
 - [A process at two ports counted twice if its page had no CPU time](process-at-two-ports-counted-twice.md)
+- [The promise check blamed a row in a guard window](promise-check-blamed-the-guard-window.md)
 - [The OpenFeature provider answered from another node's request](provider-uses-another-nodes-request.md)
 - [Jobs that were queued in a thread pool at the main thread's end ran control](queued-jobs-lose-their-arm.md)
 - [A rare error was included where the successes beside it were washout](rare-delta-starts-late.md)
@@ -290,6 +297,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Rows that are evaluated at one agent and recorded at another count as lacking the arm](record-at-another-agent-is-unasked.md)
 - [`recover` claimed a quorum that never came](recover-claims-a-quorum.md)
 - [`recover` gives up the only fresh disk because it is full](recover-gives-up-a-full-disk.md)
+- [`recover` gave up the only fresh log, if its server could not read it](recover-gives-up-an-unreadable-log.md)
 - [A refused connection was taken for a cache that serves nothing](refusal-taken-for-a-stopped-cache.md)
 - [A refused halt ended an experiment that was made later](refused-halt-ends-a-later-experiment.md)
 - [A release at the hour when holds flip gave verdicts on no effect](releases-at-the-hour-of-a-flip.md)
@@ -323,10 +331,11 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A restore forgave every `on_flip` node](restore-forgives-drivers.md)
 - [On S3, a restore's retention deleted the history before it](restore-in-a-bucket-deletes-the-history-before.md)
 - [A restore's memory grew with every commit](restore-memory-grows-with-commits.md)
+- [A restore promised control too soon, if the lease was lengthened after the backup](restore-misdates-a-lengthened-lease.md)
 - [A restore onto servers of 0.4.0 succeeded, and no cluster could work](restore-onto-old-servers.md)
 - [A restore left treatment on a cache whose agent the backup did not know](restore-overlooks-an-absent-agent-s-cache.md)
 - [A restore overwrote sound objects with its backup's holes](restore-overwrites-sound-objects.md)
-- [`restore` refuses a backup that was made while fleet time was ahead (open)](restore-refuses-a-backup-that-is-ahead.md)
+- [`restore` refused a backup that was made while fleet time was ahead](restore-refuses-a-backup-that-is-ahead.md)
 - [An install that had waited an hour refused its restore](restore-refuses-install-that-waited.md)
 - [A server that was made for a restore took no halt without a quorum](restore-server-waits-before-listening.md)
 - [Raw rows were deleted long after retention was turned off](retention-off-still-deletes.md)
@@ -342,6 +351,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Rotating the certificates stranded every spool](rotation-strands-spools.md)
 - [analyze read a resaved 12,500 as 12.5](round-burst-read-as-a-decimal.md)
 - [A change that saves queries is said to lose requests](saved-queries-look-like-lost-requests.md)
+- [A test of scaling replayed three blocks' steps in one](scaling-test-caught-up-in-one-block.md)
 - [A scenario blamed its nodes for a jump of the wall clock](scenarios-judged-by-the-wall-clock.md)
 - [The SDK made an app lose what it had written to its own files](sdk-loses-the-apps-files.md)
 - [Seals lack a node that was born in a cut, or a cut-off clone, and name nobody](seals-lack-unknown-nodes.md)
@@ -383,6 +393,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A start deleted an operator's `etcd-backup` folder](start-deletes-etcd-folders.md)
 - [Fleet time was steered while blocks waited, and part of a late backlog was excluded](steering-excludes-a-backlog.md)
 - [A cluster that had stopped could go unnamed](stopped-cluster-went-unnamed.md)
+- [A stopped target vouched for a renamed counter](stopped-target-vouched-for-a-name.md)
 - [SeaweedFS acknowledged objects that it had not synced](store-acknowledges-without-a-sync.md)
 - [A stray value and an early restart can delay a suspension (open)](stray-and-early-restart.md)
 - [One stray value before the start hid harm in the first block](stray-before-the-start.md)
@@ -421,8 +432,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`wait` calls an emptied install whole once the first admin token is rotated](wait-calls-an-emptied-install-whole.md)
 - [`wait` ends the replacement of a zone too soon](wait-ends-a-zone-s-replacement-too-soon.md)
 - [`wait` and `remove` hung when a pack expired before its repair](wait-hangs-when-packs-expire.md)
+- [`wait` called an install whole beside a damaged etcd member](wait-overlooks-a-damaged-etcd-member.md)
+- [On S3, `wait` called an install whole whose disks were full](wait-overlooks-full-disks-beside-a-bucket.md)
 - [`wait` overlooked packs that had been put back](wait-overlooks-packs-put-back.md)
-- [`wait` timed out on servers that were starved of CPU (open)](wait-starves-on-busy-servers.md)
+- [`wait` timed out on servers that were starved of CPU](wait-starves-on-busy-servers.md)
 - [What a ratio's upper series counted in the washout was included in the kept window](washout-leaks-into-ratio.md)
 - [A watch that keeps restarting lifted no suspension, and found no harm](watch-keeps-restarting.md)
 - [A killed agent's watchdog fought the agent that stayed](watchdog-fights-the-next-agent.md)

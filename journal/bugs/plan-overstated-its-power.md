@@ -11,7 +11,8 @@ A rehearsal also has no effect, so it never meets `hidden_effect`, which only ta
 We weighed carrying one day's wander forward as a random walk, but one day cannot tell it from the daily cycle.
 
 A model tester of the clients then gave one cluster a week, and three with 75% of the traffic a day. That passed for a week, and had 5% to 42%. So history starts once clusters with
-nine tenths of the traffic have begun. Waiting for all of them would let any tiny new cluster block a plan.
+nine tenths of the traffic have begun. Waiting for all of them would let any tiny new cluster block a plan. A model tester of that fix sent each new cluster one early request, which passed for its
+beginning. So a cluster begins after the first thousandth of its requests.
 
 Each rehearsed run now asks `hidden_effect` for the smallest estimate that it would leave standing, on the unmerged clusters.
 

@@ -42,10 +42,12 @@ def test_a_history_that_cannot_show_the_noise_of_holds_is_refused(days):
         power(history_days=days, wander=0.4, idle=0)
 
 
+@pytest.mark.parametrize("smoke_test", [0, 20])
 @pytest.mark.parametrize(("new_share", "days"), [(0.75, 4), (0.05, 7)])
-def test_history_starts_once_nearly_all_of_the_traffic_is_in_it(new_share, days):
+def test_history_starts_once_nearly_all_of_the_traffic_is_in_it(new_share, days, smoke_test):
     counts = np.outer([new_share, 1 - new_share], np.full(7 * 48, 1e4))
     counts[0, : 3 * 48] = 0
+    counts[0, 0] = smoke_test
     sums = counts * np.random.default_rng(0).normal(20, 0.1, counts.shape)
     question = planning.Question(HOUR_US, HOUR_US // 2, duration_us=14 * 24 * HOUR_US)
     assert planning.plan(counts, sums, HOUR_US // 2, question).history_pairs == 12 * days

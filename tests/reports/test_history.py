@@ -1,4 +1,4 @@
-"""`plan --history`, on a real server that is sent two days of measurements outside any experiment."""
+"""`plan --history`, on a real server that is sent five days of measurements outside any experiment."""
 
 import asyncio
 import json

@@ -21,6 +21,8 @@ from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.experiment import DEFAULT_COIN
 from switchback.schedule.rules import MAX_BLOCKS, MAX_DURATION_US
 
+TRIAL_SHARE = 0.001
+"""Of a cluster's requests. It has not begun before so many, which may be a smoke test's."""
 BEGUN_SHARE = 0.9
 """Of the traffic. History starts once clusters with so much of it have begun."""
 FIRST_GUESS_PAIRS = 48
@@ -117,7 +119,7 @@ class _Planner:
             )
         self._counts, self._sums, self._row_us, self._question = counts, sums, row_us, question
         # A cluster that is new is no quieter for that, and the time before it does not show its noise.
-        begun = np.maximum.accumulate(counts > 0, axis=1)
+        begun = counts.cumsum(axis=1) > TRIAL_SHARE * counts.sum(axis=1, keepdims=True)
         rates = ratio(counts.sum(axis=1), begun.sum(axis=1))
         self._shares = ratio(rates, np.asarray(rates.sum()))
         early = int((self._shares @ begun < BEGUN_SHARE).sum())
