@@ -15,6 +15,9 @@ would put a crash at a flip in the block before.
 **What failed.** A death is never dated before the stream that reports it. With agents that restarted faster than the 15 s of silence, five of eight deaths under treatment
 were reported by the last, and counted in a control block. So one whose last sign of life is in another block than the agent's start is now dropped. The last agent is named there, as `lost` or `unwatched`.
 
+A model tester then saw such kills ship, where a restart took half a block. The likely cause is that the time of discovery moved each death's latest date into the next block.
+A client's death now lies within 15 s of its last sign of life, whenever it is reported.
+
 Eight kills gave seven deaths in some runs. In the one that logged it, the eighth client had been killed before its agent had taken any call of its.
 
 **Cost.** Three system calls for each call of a named client. Nothing is synced, so a power cut can lose the last seconds' changes, in a span that is named `lost`.

@@ -10,6 +10,9 @@ But a series that is much older than the interval shows that no such timer ran.
 **Fix.** The interval is never assumed. An only export is the timer's if its series are within 2 s of the interval that other processes of the service have shown.
 Otherwise the process is a job, and is named `uncertain` for 2 s. An upper bound alone left jobs of 58 to 62 s dead.
 
-**Cost.** A crash within 2 s of a first export is no death while no process of its service has exported three times.
+A model tester of that fix found the same in jobs with two exports, which never show their service's pace, as in 0.6.0. Until it is known, the age of the series at the first export
+stands for the interval, and a second export that comes sooner is a job's last.
 
-**Test.** `test_a_job_that_outlasts_the_usual_interval_before_its_only_export_has_not_died`.
+**Cost.** A crash within 2 s of the second export that a new agent sees is no death, if no process of its service has yet exported three times. Nor is one just after a first export.
+
+**Test.** `test_a_job_that_outlasts_the_usual_interval_before_its_only_export_has_not_died`, and the one after it.

@@ -107,6 +107,12 @@ def test_a_client_that_is_killed_with_its_agent_is_a_death_at_its_last_sign_of_l
     assert Keeper(tmp_path, 111).dead(140) == [(name, 99)]
 
 
+def test_a_slow_restart_does_not_make_the_latest_time_of_a_death_later(tmp_path):
+    Keeper(tmp_path, 90).hear(99, "web")
+    deaths = look_until(Keeper(tmp_path, 120).clients, 120 * S, 150 * S)
+    assert deaths == [Death("web", 99 * S, 99 * S + SILENCE_US)]
+
+
 def test_each_client_that_is_taken_over_has_the_whole_silence_to_call_again(tmp_path):
     first = Keeper(tmp_path, 80)
     for second in range(80, 100):

@@ -349,6 +349,17 @@ def test_a_job_that_outlasts_the_usual_interval_before_its_only_export_has_not_d
     assert bench.cadence.ending(0) == "exited"
 
 
+@pytest.mark.parametrize("delta", [False, True])
+@pytest.mark.parametrize(
+    ("second_s", "connected_s", "is_a_job"), [(14, 0, True), (20, 0, False), (19, 0, False), (14, 9, False)]
+)
+def test_a_job_whose_second_export_comes_early_has_not_died(second_s, connected_s, is_a_job, delta):
+    bench = Bench(ratio("m", "asked", "asked"))
+    for from_s, at_s in (0, 10), (10 * delta, second_s):
+        bench.export(counter("asked", (from_s, at_s, at_s), delta=delta), level("memory", at_s, 5), **ID)
+    assert bench.cadence.ending(connected_s * S) == ("exited" if is_a_job else "unread")
+
+
 def test_a_process_that_exits_just_after_its_only_export_is_named_until_then(line):  # noqa: F811
     line.grant(source := line.source(), experiment("e", ONE, 0, 90))
     source.meter.complete_us = source.meter.increases.read_us = us(10)

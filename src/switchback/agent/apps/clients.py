@@ -101,7 +101,7 @@ class Clients:
                 break
             self.forget(name)
             if not heard.is_guest:
-                dead.append(Death(name, heard.at_us, now_us))
+                dead.append(Death(name, heard.at_us, heard.at_us + SILENCE_US))
         return dead
 
     def _listen_until(self, now_us: int) -> int:

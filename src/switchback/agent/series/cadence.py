@@ -95,7 +95,7 @@ class Cadence:
         """
         is_next, last_us = self.is_next(export), self.end_us
         self._is_steady |= export.is_steady
-        if not self._gaps_us:
+        if not (self._gaps_us or (is_next and last_us)):
             dated = (point for _, point in export.page.points + export.page.unwanted if point.start_us)
             self._age_us = max([self._age_us, *(each.end_us - each.start_us for each in dated)])
         if line is None or line is not self._line:
@@ -146,9 +146,11 @@ class Cadence:
 
     @property
     def _may_be_a_job(self) -> bool:
-        """It has exported once, and the pace of its service does not show that its timer was then due."""
-        if self._gaps_us or not self._peers_us:
-            return not self._gaps_us
+        """It has exported once or twice, and nothing shows that its timer was due at the last."""
+        if self._gaps_us:  # Its timer ran for at least as long before the first.
+            return not self._peers_us and self._gaps_us[0] + EXIT_WITHIN_US < self._age_us
+        if not self._peers_us:
+            return True
         every_us = statistics.median_high(self._peers_us)
         return every_us > 2 * EXIT_WITHIN_US and abs(self._age_us - every_us) > EXIT_WITHIN_US
 
