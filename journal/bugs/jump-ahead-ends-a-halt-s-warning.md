@@ -15,4 +15,4 @@ miss one that had only just been cut off, and a large fleet always has one.
 
 **Cost.** One more field in a history, and one write for each live experiment before a jump. A server of 0.6.0 drops the field if it writes that history.
 
-**Test.** `test_a_cut_off_node_is_named_after_a_jump_past_the_planned_end` in `tests/halting/test_jump_ahead.py`, and `test_status_names_a_node_that_missed_a_jump_past_the_planned_end`.
+**Test.** `test_a_cut_off_node_is_named_after_a_jump_past_the_planned_end` in `tests/halting/test_jump_ahead.py`, `test_halt_names_a_frozen_node_after_clock_accept`, and `test_status_names_a_node_that_missed_a_jump_past_the_planned_end`.
