@@ -72,11 +72,12 @@ def measure(options: Namespace, folder: Path, seaweed: Seaweed | None) -> dict[s
         rates = {name: n / (last_s - first_s) for name, n in (marks[last_s] - marks[first_s]).items()}
         objects = seaweed.client(install.manifest().id).list().collect()
         sizes = [item["size"] for item in objects if from_s <= item["last_modified"].timestamp() < to_s]
+        cores, million_per_s = rates.pop("cpu_s", 0), steady["million_per_s"]
         result |= {
-            "store_cpu_s_per_million": rates.pop("cpu_s") / steady["million_per_s"],
+            "store_cpu_s_per_million": cores / million_per_s if million_per_s else None,
             "requests_a_day": {method: round(rate * DAY_S) for method, rate in rates.items()},
             "objects_a_day": round(len(sizes) / (to_s - from_s) * DAY_S),
-            "mean_object_bytes": sum(sizes) // len(sizes),
+            "mean_object_bytes": sum(sizes) // len(sizes) if sizes else None,
         }
     return result
 

@@ -58,6 +58,7 @@ Whole runs and repeats, at loads of 100 to 260 on 32 cores.
 | `test_an_opening_in_a_lost_sector_is_not_one_from_before_init` | 4 of 40 | etcd was killed between its pages and its root, and the product [misread that file](bugs/bad-sector-is-taken-for-another-history.md). | The product is fixed, and 40 runs passed. |
 | `test_a_payload_of_any_blocks_is_one_frame_that_reads_back` | The 12th run | One input that it can draw is past the limit of a payload, and is rightly refused. | It demands that refusal. Both sides of the limit are fixed examples. |
 | `test_harm_is_withdrawn_while_etcd_is_down_and_the_suspension_is_stored_later` | Once | The harm watch took 17 s to start, and etcd was paused first. The owners withheld treatment, as they should, so no suspension was stored. | The set-up waits for the watch, and 20 runs passed. |
+| The toy benchmark `stores` | Once | Nothing was acknowledged in its window of 3 s, and it divided by zero. | It gives no figure then, as `scale` does. It still checks every total. |
 
 Unless `CI` is set, property tests draw new inputs in each run. Of the other 32, 24 passed 145 runs, and the rest at least 25.
 
@@ -66,5 +67,7 @@ These are traced, and left as they are.
 | Test | Cause |
 |---|---|
 | The promise check, once | An 18 s restart held up its `mark`, so its last crash came after the nodes' end, and nobody adopted that spool. The faults must be about 20 s late for that. |
+| The promise check, once more | Its faults began 15 s late and a restart was slow, so no time was left for the halt. Run the suite on a quiet machine. |
+| `test_a_treatment_can_crash_nodes_and_fail_requests_fast`, once | At a load of 230, the reader, which has a low priority, had not started within the client's patience. |
 | `test_one_of_many_racing_writers_wins[etcd]`, once | One of 20 TLS handshakes at once outlasted the store's limit on connecting. Only a longer limit would help. |
 | The Valkey example's test | It did not fail in 12 runs, but one used 96% of the limit: its interval happened to be half as wide as usual. The truth varies by 0.4 points between runs, and no interval covers that. It comes from the LRU copy, whose hit rate stays at one level throughout a run, between 47.7 and 49.8%. Leaving out the failover changed the truth by at most 0.2. Why the level differs is not known. |
