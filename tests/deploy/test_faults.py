@@ -246,3 +246,10 @@ def test_recover_refuses_to_leave_out_a_log_that_its_server_cannot_read(servers,
         with pytest.raises(InputError, match=r"b cannot read its etcd log .*Permission denied"):
             recovery.recover(servers.install.bundle("a"))
         assert all(obstacle(name, seen, "abc", None, excused=()) for name in "abc")
+
+
+@pytest.mark.parametrize("absent", [None, [], ["b"]])
+def test_recover_says_what_may_be_lost_unless_it_changed_nothing(servers, monkeypatch, absent):
+    monkeypatch.setattr(recovery, "recover", lambda _: absent)
+    done = CliRunner().invoke(maintain.recover, [str(servers.install.folder)], catch_exceptions=False)
+    assert ("revocations" in done.stdout) is (absent is not None)

@@ -135,6 +135,7 @@ def recover(folder: Path) -> None:
         say("etcd has a quorum already. Nothing was changed.")
     else:
         say(f"etcd has a quorum again{', without ' + ', '.join(absent) if absent else ''}.")
+        say("Any write that no remaining disk had is lost, so repeat recent halts and revocations.")
 
 
 COMMANDS = [wait, init, remove, rotate, recover]
