@@ -11,8 +11,10 @@
 | After | Why the note stops nobody |
 |---|---|
 | A restore, or an empty start | It names another history. |
-| `recover` | Members that take part overwrite it. It does not count beside a disk that was left behind, or an empty one. |
+| `recover` | Members that take part overwrite it. It does not count beside a disk that was left behind. If that disk is emptied, and first returns in a restart of all, `recover` may be needed again. |
 | A return to 0.6.0, whose histories share an id | It is the file `had-data`, which that release overwrites. |
+
+At first a note counted only beside its own disk. A model tester of the fix emptied that disk and rolled another machine back, and a halt was undone in silence.
 
 We had thought of a revision, as with SQLite. But that can be read only from a quorum, by when the members have voted.
 

@@ -164,9 +164,10 @@ def noting(log, noted=COMMITTED, history=7, **more):
     return Report(disk=log and Disk(1, log, cluster_id=7), noted=CommitNote(history, noted), **more)
 
 
-@pytest.mark.parametrize("logs", [*itertools.product([EMPTY, OLD, BEHIND, COMMITTED], repeat=2)])
-def test_older_copies_wait_for_an_operator_s_word_unless_one_log_has_what_was_noted(logs):
-    seen = {"a": noting(BEHIND), "b": noting(logs[0], OLD), "c": noting(logs[1], OLD)}
+@pytest.mark.parametrize("own", [BEHIND, EMPTY])
+@pytest.mark.parametrize("logs", [*itertools.product([EMPTY, OLD, BEHIND, COMMITTED], [OLD, COMMITTED])])
+def test_older_copies_wait_for_an_operator_s_word_unless_one_log_has_what_was_noted(own, logs):
+    seen = {"a": noting(own), "b": noting(logs[0], OLD), "c": noting(logs[1], OLD)}
     reasons = {obstacle(name, seen, "abc", None) for name in "abc"}
     assert None in reasons if COMMITTED in logs else reasons == {OLDER_COPY}
     assert any(obstacle(name, seen, "abc", None, excused=()) is None for name in "abc")
@@ -174,8 +175,8 @@ def test_older_copies_wait_for_an_operator_s_word_unless_one_log_has_what_was_no
 
 @pytest.mark.parametrize(
     "other",
-    [noting(OLD, AHEAD, history=8), noting(EMPTY, AHEAD), noting(AHEAD, AHEAD, applied=Landmarks(5))],
-    ids=["from before a restore", "left out by recover, and emptied", "left out by recover"],
+    [noting(OLD, AHEAD, history=8), noting(AHEAD, AHEAD, applied=Landmarks(5))],
+    ids=["from before a restore", "left out by recover"],
 )
 def test_a_note_of_what_an_operator_gave_up_stops_nobody(other):
     seen = dict.fromkeys("ab", noting(COMMITTED, applied=Landmarks(5, recovery=6))) | {"c": other}

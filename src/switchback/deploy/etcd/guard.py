@@ -135,6 +135,7 @@ class Guard:
                 disk=Disk(0, (0, 0)),
                 members=self._members,
                 token=self._token,
+                noted=noted,
             )
         applied = await asyncio.to_thread(read_landmarks, self._data_dir) if disk else None
         damaged = self._failures >= 2 and time.monotonic() < self._damaged_until_s

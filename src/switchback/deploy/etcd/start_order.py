@@ -80,12 +80,6 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     def opening(self) -> int | None:
         return self.applied.opening if self.applied else None
 
-    @property
-    def had_position(self) -> tuple[int, int]:
-        """How far its bundle says that this disk's history has come."""
-        is_same = self.disk and self.noted and self.noted.history == self.disk.cluster_id
-        return self.noted.position if self.noted and is_same else (-1, -1)
-
     def has_logged(self, landmark: int | None) -> bool:
         return self.disk is not None and landmark in self.disk.landmarks
 
@@ -197,8 +191,8 @@ def obstacle(
         )
     failing = failing_freshest(reports, len(members))
     reports = {
-        name: replace(report, disk=None, damaged=True, testimony=None) if name in behind else report
-        for name, report in reports.items()
+        name: replace(each, disk=None, damaged=True, testimony=None, noted=None) if name in behind else each
+        for name, each in reports.items()
     }
     absent = sorted({*members, *(voters or ())} - {*reports, *(excused or ())})
     if absent and (doubt := _doubt(me, reports, ", ".join(absent))):
@@ -246,7 +240,9 @@ def obstacle(
 def _loss(reports: Mapping[str, Report], voters: Collection[str]) -> str | None:
     """Why a commit may be in none of the logs. Only voters count as emptied: others may never have run."""
     freshest = max(report.position for report in reports.values() if not report.damaged)
-    if any(report.had_position > freshest for report in reports.values()):
+    histories = {report.disk.cluster_id for report in reports.values() if report.disk}
+    notes = [report.noted for report in reports.values() if report.noted]
+    if any(note.history in histories and note.position > freshest for note in notes):
         return OLDER_COPY
     emptied = sorted(name for name in voters if name in reports and not reports[name].disk)
     if len(emptied) <= len(voters) // 2:
