@@ -263,7 +263,7 @@ class Scraper:
         return True
 
     async def _hold_census(self, session: aiohttp.ClientSession, url: str, within_s: float) -> None:
-        """One at a time, since it settles every target that was waiting for one."""
+        """One at a time, since it settles every target that was waiting for one as it began."""
 
         async def read_all(urls: set[str]) -> dict[str, Counts]:
             followed = [each for each in self._followed.values() if each.url in urls]
@@ -279,13 +279,14 @@ class Scraper:
             if not (due := self._twins.census_for(url)):
                 return
             likeness, urls = due
+            waiting = set(filter(self._twins.awaits_census, urls))  # A later reading may differ.
             first = await read_all(urls)
             second = await read_all(set(first))
             if url not in second:
                 self._twins.note_census(url, set(), {})
             for each in second:
                 async with self._sources.turn():
-                    if self._twins.awaits_census(each):
+                    if each in waiting and self._twins.awaits_census(each):
                         matches = dict(twins_among(first, second, each, likeness))
                         self._twins.note_census(each, set(second), matches)
 
