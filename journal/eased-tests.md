@@ -86,3 +86,36 @@ Files that only gained tests are left out.
 | server/test_set_back (ad1c7084) | Every jump back had to be refused. | It asserted that a wrong date cannot be undone. A refusal is still demanded while an experiment or an older server runs, and what is over must stay so after either kind of jump. |
 | analysis/test_untreated (d345208d) | An expected failure, on seals that lacked only one field, became 13 mixes of old and new seals. | Stricter: old seals lack every later field, as real ones do, and each mix must be `withheld`. |
 | node/test_damaged_spools (a346a4c0) | The child stops its parent before it records. | The same assert. A cut could save the row that the test meant to wipe. |
+
+## The last reading
+
+A model reader that had written none of the code read every change to an existing test or checker from 15ea756d to e954f854. Files that only gained tests are left out.
+
+| Test | Change | Finding |
+|---|---|---|
+| promise_check/checks.py, `vouching` | A guard window's row may stay washout if the cache left its arm inside that window. | [The old check was wrong.](bugs/promise-check-blamed-the-guard-window.md) The ledger's rule is older than this change, and the analysis takes such rows together with excluded ones. On 20,000 made-up records the old check found 2,139. The new one drops 202, all washout in a guard window, whose cache left its arm no earlier than the clocks' error before it. CI's record is lost, so its cause is inferred. |
+| promise_check/doctor.py | The falsified cell of the grid is sealed on the other arm. | As strict. The old letter could be the truth. |
+| halting/test_harm_in_an_outage | The set-up waits for the harm watch. | The same asserts and limits. With no watch, no suspension can be stored. That treatment is then withheld is tested only in the simulator, by test_sight. |
+| agent/series/test_what_users_see, scaling | The scaler learns the schedule sooner. | The same asserts, blocks and seed |
+| node/test_native | A payload past the limit must be refused. | The old test was wrong for that one input. The rest is as strict. |
+| deploy/test_turn | Every order of starts has the operator's word where most disks are empty. | It had demanded [the fault](bugs/emptied-majority-rejoins-in-silence.md). In every state, the word only lets more members start, so safety is checked as strictly. |
+| The same, commit notes | Eight mixes of logs went, and so did a member that `recover` left out and that was then emptied. | The mixes still pass. The other case is **eased**: it now needs a second `recover`, [the price of not undoing a halt](bugs/older-folders-of-every-server.md). At e954f854 no expected failure holds it. |
+| analysis/test_statistics | A loss of 0.2% is `withheld`, where it was `better`. | It had demanded [the fault](bugs/summary-excused-lost-slow-requests.md). A smaller loss must still ship. |
+| agent/series/test_source_deaths, a short job | It ends as `exited`, not `complete`. | Still no death, but 2 s are now named `uncertain`. [That cost is recorded.](bugs/long-job-was-a-death.md) |
+| The same, a federated replica | It is away for 80 s in one block, not 120 s over two. | **Eased** for a page with no `up`, which an expected failure holds. The old case with `up` still passes. |
+| agent/test_clients | A death is dated by the last sign of life, and needs no orderly stop. | Stricter. But a new test asserts that [a death in an earlier block is dropped](bugs/client-killed-with-its-agent.md), and no expected failure holds that. |
+| agent/series/test_histograms; reports/test_receipts | A wrong sum is named from the first reading, and a restored experiment is doubted for a day. | Stricter |
+| reports/test_history; analysis/test_sheets | Five days of history; a plan with no holds | The same asserts. Their old plans are now refused. |
+| deploy/test_faults; ledger/test_callbacks; backup/test_cut_short; halting/test_blind_spots; analysis/test_plan_power | Fuller fakes, and more seeds and cases | The same asserts |
+
+These expected failures are gone.
+
+| It was about | Now |
+|---|---|
+| A first wrong sum, a plan beside gaps, a watchdog's word, an emptied majority, older folders, a backup that is ahead, starved servers, lost slow requests | Each passes, with the same demand. The watchdog's word is owed only to a twin. |
+| A restore's objects; a stray in the only minute before the start | Each passes at the level where it was fixed: the whole restore on SeaweedFS, and the whole watch. A stray that matches the harm is a new expected failure. |
+| A plan from one day | It must be refused, and one from four days must have the same power. |
+| A cut-off node after a jump ahead | It passes in the simulator, and in halting/test_real_jump_ahead. At e954f854 that test repeated `halt` until the node was named, which is **weaker**. A form that demands it of the first `halt` passed 8 runs of 8. |
+| A child whose `on_flip` waits for its parent's loop | **Not fixed.** The test now asserts that the child stays on treatment and that `close` says so. [The old demand was unsafe](bugs/children-forked-on-treatment.md), and the manual has the limit. |
+
+All 87 tests with an expected failure are strict and have `raises`. The known issues name each, by itself or by its file or folder, and every test that they name is one of them.
