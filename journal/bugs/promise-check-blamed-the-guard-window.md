@@ -23,3 +23,11 @@ We planted three faults in the ledger, and ran real processes with a lease that 
 | Is unchanged | 0 |
 
 **Tests.** `tests/scenarios/test_vouching_check.py` has the check on made-up records. `tests/ledger/test_guard_window.py` has the ledger's rule, and that the analysis gets the same numbers either way.
+
+**Also seen in repeats, on a machine with five times more work than cores.**
+
+| Finding | Cause | Done |
+|---|---|---|
+| `nothing_partial`, for a node that was born in a cut | That is excused if the seal names all its living neighbours. One had closed just before the cut, which held up the answer, so the check took it to live until `close` returned. | A node that closes now ends with its last flush: `tests/scenarios/test_unheard_check.py`. |
+| `pages` missed its lie | The first grid was read after the end, so "sealed" was true. | The lie now also has the other arm. |
+| `halts` missed its lie | The server took over 30 s to restart, so the run ended before its halt. | Nothing. In CI, the halt came with 23 s to spare. |

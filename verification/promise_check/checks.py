@@ -41,8 +41,11 @@ def unheard(r: Record, node: Event, name: str, seal: Event) -> bool:
     roster = r.rosters[name, seal["cluster"], seal["block"]]
     if node["cluster"] != seal["cluster"] or node["stream"] in roster:
         return False
-    ends = [*r.of("closed"), *(f for f in r.of("fault") if f["what"] in ("crash", "vanish"))]
-    ended = {r.nodes[e["node"]]["stream"] for e in ends if e.get("since", e["at"]) < seal["sealed_us"]}
+    # A node closes just after its last flush. The cut may hold up the answer, and so the end of `close`.
+    flushed = {flush["node"]: flush["at"] for flush in r.of("flush")}
+    ends = [(each["node"], flushed[each["node"]]) for each in r.of("closed")]
+    ends += [(f["node"], f["since"]) for f in r.of("fault") if f["what"] in ("crash", "vanish")]
+    ended = {r.nodes[number]["stream"] for number, at in ends if at < seal["sealed_us"]}
     return roster - ended <= {m["stream"] for m in seal["missing"]} and any(
         cut["since"] - SECOND < node["at"] < cut["at"] and seal["sealed_us"] < cut["at"] + REGISTER_US
         for cut in r.of("fault")
