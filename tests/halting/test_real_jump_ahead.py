@@ -50,7 +50,7 @@ def silent_node(install, tmp_path, monkeypatch):
 
 
 def test_halt_names_a_frozen_node_after_clock_accept(silent_node, cli):
-    """The shard's owner may hear of the jump a moment after the server that answers."""
     cli("clock", "--accept")
     until(lambda: abs(behind_s()) < 1)
-    until(lambda: "(far)" in cli("halt", "e", check=False).stderr)
+    halted = cli("halt", "e", check=False)
+    assert halted.returncode == 1 and "(far)" in halted.stderr
