@@ -385,6 +385,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The stricter harm watch suspends two kinds of sound run](sound-runs-suspended-by-the-stricter-watch.md)
 - [Deltas in a split export were answered with 200 and dropped](split-deltas-dropped.md)
 - [A healthy process with a split export was named dead at every export](split-export-taken-for-deaths.md)
+- [A census spoke for a reading that was newer than it](stale-census-set-a-reading-aside.md)
 - [A node that stalled as it connected gave up on a server that had answered](stall-before-a-wait-times-out.md)
 - [A stalled client's backlog was late, and nobody was named](stalled-client-s-backlog.md)
 - [A server that had only stalled took a paused one's time](stalled-server-takes-a-paused-time.md)
@@ -395,7 +396,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cluster that had stopped could go unnamed](stopped-cluster-went-unnamed.md)
 - [A stopped target vouched for a renamed counter](stopped-target-vouched-for-a-name.md)
 - [SeaweedFS acknowledged objects that it had not synced](store-acknowledges-without-a-sync.md)
-- [A stray value and an early restart can delay a suspension (open)](stray-and-early-restart.md)
+- [A stray value in a watch's first look delayed a suspension](stray-and-early-restart.md)
 - [One stray value before the start hid harm in the first block](stray-before-the-start.md)
 - [Thirteen times the failures shipped as a success rate](success-rate-hid-failures.md)
 - [With a Prometheus summary, hanging the slowest requests shipped as a gain](summary-excused-lost-slow-requests.md)
