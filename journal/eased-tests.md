@@ -99,7 +99,7 @@ A model reader that had written none of the code read every change to an existin
 | agent/series/test_what_users_see, scaling | The scaler learns the schedule sooner. | The same asserts, blocks and seed |
 | node/test_native | A payload past the limit must be refused. | The old test was wrong for that one input. The rest is as strict. |
 | deploy/test_turn | Every order of starts has the operator's word where most disks are empty. | It had demanded [the fault](bugs/emptied-majority-rejoins-in-silence.md). In every state, the word only lets more members start, so safety is checked as strictly. |
-| The same, commit notes | Eight mixes of logs went, and so did a member that `recover` left out and that was then emptied. | The mixes still pass. The other case is **eased**: it now needs a second `recover`, [the price of not undoing a halt](bugs/older-folders-of-every-server.md). At e954f854 no expected failure holds it. |
+| The same, commit notes | Eight mixes of logs went, and so did a member that `recover` left out and that was then emptied. | The mixes still pass. The other case is **eased**: it now needs a second `recover`, [the price of not undoing a halt](bugs/older-folders-of-every-server.md). Since that reading, the mixes are back and an expected failure holds this case. |
 | analysis/test_statistics | A loss of 0.2% is `withheld`, where it was `better`. | It had demanded [the fault](bugs/summary-excused-lost-slow-requests.md). A smaller loss must still ship. |
 | agent/series/test_source_deaths, a short job | It ends as `exited`, not `complete`. | Still no death, but 2 s are now named `uncertain`. [That cost is recorded.](bugs/long-job-was-a-death.md) |
 | The same, a federated replica | It is away for 80 s in one block, not 120 s over two. | **Eased** for a page with no `up`, which an expected failure holds. The old case with `up` still passes. |
@@ -115,7 +115,7 @@ These expected failures are gone.
 | A first wrong sum, a plan beside gaps, a watchdog's word, an emptied majority, older folders, a backup that is ahead, starved servers, lost slow requests | Each passes, with the same demand. The watchdog's word is owed only to a twin. |
 | A restore's objects; a stray in the only minute before the start | Each passes at the level where it was fixed: the whole restore on SeaweedFS, and the whole watch. A stray that matches the harm is a new expected failure. |
 | A plan from one day | It must be refused, and one from four days must have the same power. |
-| A cut-off node after a jump ahead | It passes in the simulator, and in halting/test_real_jump_ahead. At e954f854 that test repeated `halt` until the node was named, which is **weaker**. A form that demands it of the first `halt` passed 8 runs of 8. |
+| A cut-off node after a jump ahead | It passes in the simulator, and in halting/test_real_jump_ahead. At e954f854 that test repeated `halt` until the node was named, which is **weaker**. It now demands that of the first `halt`, in a form that passed 8 runs of 8 for the reader, and 36 of 36 since. |
 | A child whose `on_flip` waits for its parent's loop | **Not fixed.** The test now asserts that the child stays on treatment and that `close` says so. [The old demand was unsafe](bugs/children-forked-on-treatment.md), and the manual has the limit. |
 
 All 87 tests with an expected failure are strict and have `raises`. The known issues name each, by itself or by its file or folder, and every test that they name is one of them.

@@ -42,3 +42,12 @@ A third was on a quiet machine, and no run shed anything.
 | With more fixes still (e311ba08) | 0.223 | 0.223 | 0.225 |
 
 The fixes again cost more in every pair, by 5% to 15%, and the median is 14% higher. We have not found out which of them costs it.
+
+A fourth has all but the last few fixes. No run shed anything.
+
+| Commit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 0.6.0 (4a91c99c) | 0.233 | 0.215 | 0.189 |
+| With nearly all fixes (7f6299eb) | 0.312 | 0.230 | 0.227 |
+
+They cost more in every pair, by 7% to 34%, and the median is 7% higher. The worst run was the shortest of CPU. The quietest pair differs by 20%.

@@ -30,6 +30,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A block that sealed before its agent had started passed for treatment](block-seals-before-its-agent.md)
 - [Blocks sealed without a source's counts, and named nothing](blocks-sealed-short-unnamed.md)
 - [A WSGI file response that broke off was no error](broken-file-response.md)
+- [A busy cache passes for paused, so the helpers that it kills are deaths (open)](busy-cache-passes-for-paused.md)
 - [A driver of other settings excused a named cache that was killed](bystander-excuses-a-killed-driver.md)
 - [A cache that was cut off before its first report excluded nothing](cache-cut-off-as-it-registers.md)
 - [Two kinds of cache served control, and their cluster's rows counted as treatment](caches-that-never-vouched.md)
@@ -225,6 +226,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A mark had a healthy agent named missing](mark-names-a-healthy-agent.md)
 - [A term of a sum that no process has read as 0](missing-term-of-a-sum-reads-zero.md)
 - [`total_errors` was counted as `errors`](namesake-counted-for-an-idle-metric.md)
+- [Another experiment's block edge drops a client's death (open)](neighbour-drops-a-client-s-death.md)
 - [Another experiment's effect gave verdicts](neighbour-made-verdicts.md)
 - [A neighbour's exit undid a machine's setting under included requests](neighbour-s-exit-undoes-a-machine-s-setting.md)
 - [A new lowest bucket edge was taken for a fall](new-bucket-edge-taken-for-a-fall.md)

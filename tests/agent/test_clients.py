@@ -128,11 +128,8 @@ def test_a_client_that_a_full_disk_could_not_keep_is_kept_at_its_next_call(tmp_p
     assert Keeper(tmp_path, 93).clients.names == ["calls"]
 
 
-@pytest.mark.parametrize(("silent_s", "dead"), [(4, ["web"]), (20, ["web"]), (40, [])])
-@simulated
-async def test_a_client_that_was_taken_over_is_no_death_in_a_later_block_than_its_own(
-    tmp_path, silent_s, dead
-):
+async def deaths_after_a_takeover(tmp_path, silent_s, blocks_began_s):
+    """`blocks_began_s` says, for each experiment, how long ago its block began."""
     with World() as world:
         await asyncio.sleep(100)
         config = world.link_config(SimulatedClock())
@@ -142,14 +139,33 @@ async def test_a_client_that_was_taken_over_is_no_death_in_a_later_block_than_it
         shipper.clients.inherit("web", now_us - silent_s * S, now_us)
         shipping = asyncio.create_task(shipper.run())
         await asyncio.sleep(1)
-        granted = ExperimentGrant("e", stream.now().middle_us - 31 * S, 600 * S, 900 * S, 0, False, ())
+        granted = tuple(
+            ExperimentGrant(name, stream.now().middle_us - ago_s * S, 600 * S, 900 * S, 0, False, ())
+            for name, ago_s in blocks_began_s.items()
+        )
         stream.on_grant = lambda _: None
-        stream.grant_state = stream.grant_state._replace(experiments=(granted,))
+        stream.grant_state = stream.grant_state._replace(experiments=granted)
         await asyncio.sleep(20)
         shipper.stop()
         await shipping
         await stream.close(sending, 5)
-    assert [death.node for each in batches(world.platform) for death in each.deaths or ()] == dead
+    return [death.node for each in batches(world.platform) for death in each.deaths or ()]
+
+
+@pytest.mark.parametrize(("silent_s", "dead"), [(4, ["web"]), (20, ["web"]), (40, [])])
+@simulated
+async def test_a_client_that_was_taken_over_is_no_death_in_a_later_block_than_its_own(
+    tmp_path, silent_s, dead
+):
+    assert await deaths_after_a_takeover(tmp_path, silent_s, {"e": 31}) == dead
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A death is sent to all experiments or to none."
+)
+@simulated
+async def test_a_client_that_was_taken_over_is_a_death_though_a_neighbour_s_block_has_ended(tmp_path):
+    assert await deaths_after_a_takeover(tmp_path, 20, {"e": 31, "neighbour": 11}) == ["web"]
 
 
 @pytest.mark.parametrize("has_closed", [False, True])

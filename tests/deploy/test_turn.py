@@ -164,8 +164,13 @@ def noting(log, noted=COMMITTED, history=7, **more):
     return Report(disk=log and Disk(1, log, cluster_id=7), noted=CommitNote(history, noted), **more)
 
 
-@pytest.mark.parametrize("own", [BEHIND, EMPTY])
-@pytest.mark.parametrize("logs", [*itertools.product([EMPTY, OLD, BEHIND, COMMITTED], [OLD, COMMITTED])])
+LOGS = [EMPTY, OLD, BEHIND, COMMITTED]
+
+
+@pytest.mark.parametrize(
+    ("own", "logs"),
+    [(own, logs) for own in (BEHIND, EMPTY) for logs in itertools.product(LOGS, LOGS) if own or any(logs)],
+)
 def test_older_copies_wait_for_an_operator_s_word_unless_one_log_has_what_was_noted(own, logs):
     seen = {"a": noting(own), "b": noting(logs[0], OLD), "c": noting(logs[1], OLD)}
     reasons = {obstacle(name, seen, "abc", None) for name in "abc"}
@@ -181,6 +186,13 @@ def test_older_copies_wait_for_an_operator_s_word_unless_one_log_has_what_was_no
 def test_a_note_of_what_an_operator_gave_up_stops_nobody(other):
     seen = dict.fromkeys("ab", noting(COMMITTED, applied=Landmarks(5, recovery=6))) | {"c": other}
     assert obstacle("a", seen, "abc", None) is None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A note does not say which recovery it followed."
+)
+def test_a_note_beside_an_emptied_disk_that_recover_left_out_stops_nobody():
+    test_a_note_of_what_an_operator_gave_up_stops_nobody(noting(EMPTY, AHEAD))
 
 
 def test_a_note_is_read_only_if_it_is_whole(tmp_path):

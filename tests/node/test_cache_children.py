@@ -127,6 +127,14 @@ async def test_a_child_waits_only_for_a_parent_that_runs(beats, looks):
         assert await looks_until_changed(watch, beats) == looks
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The beat needs the parent's GIL.")
+@simulated
+async def test_a_parent_that_is_too_busy_to_beat_is_not_taken_for_paused():
+    with contextlib.closing(ParentWatch()) as watch:
+        watch.beat()
+        assert all(watch.is_unchanged() for _ in range(2 * PAUSED_LOOKS))
+
+
 @pytest.mark.parametrize("call", ["os.execv", "unwatched_execv"])
 def test_a_worker_follows_once_its_parent_runs_another_program(platform, call):
     with cache_with_a_worker(
