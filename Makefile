@@ -2,24 +2,28 @@
 PYTHON ?= python3
 BIN := .venv/bin
 C_SOURCES := $(wildcard src/switchback/*/*.c)
-# One for each core, up to this many. Each worker's tests start servers of their own.
+# Workers for the tests on the wall clock: one for each core, up to this many. Each starts servers of its own.
 MAX_WORKERS ?= 18
-TOOLS := etcd valkey seaweedfs promtool prometheus kubernetes browsers node-example newest-python free-threaded-python
+TOOLS := etcd valkey seaweedfs promtool prometheus victoria-metrics kubernetes browsers node-example newest-python free-threaded-python
 
-.PHONY: demo test pytest lint sanitize install $(TOOLS) valkey-example lock clean
+.PHONY: demo test go go-check go-example java newest-java java-check java-example pytest lint sanitize install $(TOOLS) nats valkey-example prometheus-example kubernetes-example lock clean
 
 demo: install
 	$(BIN)/switchback demo
 
 # Set-up and lint run side by side, and end before the tests begin, since many of those wait in real time.
 test:
-	$(MAKE) --jobs 4 --output-sync lint $(TOOLS)
+	$(MAKE) --jobs 4 --output-sync lint go-check java-check $(TOOLS)
 	$(MAKE) pytest
 
-# The tests alone, once `make test` has set everything up.
+# The tests alone, once `make test` has set everything up. Those that need the CPU run first, and then those
+# that wait in real time: see tests/phases.py. Status 5 means that PYTEST_ARGS left a phase with no test.
+PYTEST = OPENBLAS_NUM_THREADS=1 SWITCHBACK_ETCD="$(CURDIR)/.tools/etcd" \
+	$(BIN)/pytest -n auto --dist worksteal --durations 25
 pytest: install
-	OPENBLAS_NUM_THREADS=1 SWITCHBACK_ETCD="$(CURDIR)/.tools/etcd" \
-		$(BIN)/pytest -n auto --maxprocesses $(MAX_WORKERS) --dist worksteal $(PYTEST_ARGS)
+	$(PYTEST) -m "not wall_clock" $(PYTEST_ARGS); first=$$?; \
+	$(PYTEST) -m wall_clock --maxprocesses $(MAX_WORKERS) $(PYTEST_ARGS); second=$$?; \
+	case $$first$$second in 00|05|50) ;; *) echo "The phases ended with $$first and $$second."; exit 1;; esac
 
 lint: install
 	$(BIN)/ruff check .
@@ -47,7 +51,7 @@ endif
 	@$(PYTHON) -c 'import sys; sys.exit(0 if sys.version_info >= (3, 11) else \
 		"Switchback needs Python 3.11 or later. Name one, as in: make PYTHON=python3.12")'
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install -qq --no-compile --require-hashes -r requirements.lock
+	$(BIN)/pip install -qq --no-compile --no-deps --require-hashes -r requirements.lock
 	touch $@
 
 etcd: install .tools/etcd
@@ -68,6 +72,13 @@ seaweedfs: install .tools/weed
 .tools/weed:
 	scripts/get-tool.sh .tools weed
 
+# For benchmarks/jetstream.py.
+nats: install .tools/nats-server
+	ln -sf ../../.tools/nats-server $(BIN)/
+
+.tools/nats-server:
+	scripts/get-tool.sh .tools $(@F)
+
 promtool: install .tools/promtool
 	ln -sf ../../.tools/promtool $(BIN)/promtool
 
@@ -79,6 +90,12 @@ prometheus: install .tools/prometheus .tools/prometheus-redis-exporter
 
 .tools/prometheus .tools/prometheus-redis-exporter:
 	scripts/get-tool.sh .tools $(@F)
+
+victoria-metrics: install .tools/victoria-metrics
+	ln -sf ../../.tools/victoria-metrics $(BIN)/victoria-metrics
+
+.tools/victoria-metrics:
+	scripts/get-tool.sh .tools victoria-metrics
 
 kubernetes: install .tools/helm .tools/kube-apiserver
 	ln -sf ../../.tools/helm ../../.tools/kube-apiserver $(BIN)/
@@ -113,8 +130,52 @@ free-threaded-python: install .tools/python3.14t
 	.tools/python3.14t -m venv .venv/free-threaded
 	.venv/free-threaded/bin/pip install -qq ./sdk && rm -rf sdk/build
 
+go: install .tools/go
+	ln -sf ../../.tools/go $(BIN)/go
+
+.tools/go:
+	scripts/get-tool.sh .tools go
+
+go-check: export CGO_ENABLED = 0
+go-check: go
+	! "$$($(BIN)/go env GOROOT)/bin/gofmt" -l clients/go examples/go benchmarks/go_peer verification/promise_check/go_worker 2>&1 | grep .
+	$(BIN)/go vet -C examples/go ./...
+	$(BIN)/go vet -C verification/promise_check/go_worker ./...
+	$(BIN)/go vet -C clients/go ./...
+	$(BIN)/go test -C clients/go -count=1 ./...
+
+go-example: go
+	$(BIN)/python examples/relay/run.py go
+
+java: install .tools/javac
+	ln -sf ../../.tools/javac $(BIN)/javac
+
+# For virtual threads.
+newest-java: .tools/java
+
+.tools/javac .tools/java:
+	scripts/get-tool.sh .tools $(@F)
+
+JAVAC := .tools/javac -encoding UTF-8 -Xlint:all -Xdoclint:all/protected -Werror -cp .tools/classes -d .tools/classes
+java-check: java newest-java
+	rm -rf .tools/classes && mkdir .tools/classes
+	$(JAVAC) $$(find clients/java/src/main -name '*.java')
+	rm .tools/classes/module-info.class
+	$(JAVAC) $$(find clients/java/src/test examples/java benchmarks verification -name '*.java')
+	"$$(dirname "$$(realpath .tools/javac)")/java" -cp .tools/classes switchback.ClientTest
+	.tools/java -Dvirtual=true -cp .tools/classes switchback.ClientTest
+
+java-example: java
+	$(BIN)/python examples/relay/run.py java
+
 valkey-example: valkey node-example
 	$(BIN)/python examples/valkey/run.py
+
+kubernetes-example: etcd kubernetes
+	$(BIN)/python -m examples.kubernetes.run
+
+prometheus-example: prometheus
+	$(BIN)/python examples/prometheus-metrics/run.py
 
 # After a change to the dependencies in pyproject.toml.
 lock:

@@ -17,7 +17,7 @@ import resource
 import subprocess
 import tempfile
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any
@@ -40,11 +40,15 @@ PASSING_PATIENCE_S = 10.0
 class Load(msgspec.Struct, frozen=True, kw_only=True):
     clusters: int = 40
     experiments: int = 1
+    one_in: int = 1
+    """Each experiment covers one cluster in so many. The first covers all, as do those that are halted."""
     block: int = 10
     """Seconds, as are all times here."""
     precision: str = ""
     """Of the latency, as in an experiment file. Rows are drawn already rounded, so that sums stay exact."""
     nodes: int = 3000
+    clients: int = 0
+    """Each node stands for a relay with this many processes."""
     rate: float = 2e6
     seconds: float = 60.0
     ramp: float = 10.0
@@ -55,6 +59,8 @@ class Load(msgspec.Struct, frozen=True, kw_only=True):
     """A deploy replaces each node once in this time, with one deploy after another. With 0, there is none."""
     busiest: float = 0.25
     """The first cluster's share. With 0, all clusters are alike."""
+    regions: int = 1
+    """Each cluster's nodes are in one. The senders' machines are dealt to them in turn."""
     halts: tuple[int, ...] = ()
     """When, in the load, experiments are halted. Each halt adds an experiment of its own."""
     surge_at: float = 0.0
@@ -70,7 +76,7 @@ class Load(msgspec.Struct, frozen=True, kw_only=True):
     reuse: int = 1
     """How often each random row is sent, by different nodes. More leaves more CPU to the servers."""
     drain: float = 120.0
-    """How long to wait for the last answers."""
+    """How long to wait for the last answers. A block that ends within half of this is awaited too."""
     stall: float = 1.0
     """A sender that stalls for this long fails the run. Raise it only if no timing will be used."""
 
@@ -90,6 +96,10 @@ class Load(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def experiment_names(self) -> list[str]:
         return ["eviction", *(f"other-{number}" for number in range(1, self.experiments)), *self.halted_names]
+
+    def clusters_of(self, experiment: str) -> list[str]:
+        one_in = self.one_in if experiment.startswith("other-") else 1
+        return cluster_names(self.clusters)[self.experiment_names.index(experiment) % one_in :: one_in]
 
 
 Totals = dict[str, dict[str, list[int]]]
@@ -137,11 +147,20 @@ def layout(load: Load) -> list[tuple[str, float]]:
     return list(zip(clusters, weights, strict=True))
 
 
+def by_region(load: Load) -> list[list[str]]:
+    """Each region's clusters. The regions have about as many nodes each."""
+    sizes = Counter(cluster for cluster, _ in layout(load))
+    regions: list[list[str]] = [[] for _ in range(load.regions)]
+    for cluster in cluster_names(load.clusters):
+        min(regions, key=lambda clusters: sum(sizes[each] for each in clusters)).append(cluster)
+    return regions
+
+
 def experiment_files(load: Load, start_s: int) -> list[str]:
     files = []
     for name in load.experiment_names:
         text = EXPERIMENT.format(
-            clusters=json.dumps(cluster_names(load.clusters)),
+            clusters=json.dumps(load.clusters_of(name)),
             start=datetime.datetime.fromtimestamp(start_s, datetime.UTC).isoformat(),
             block_s=load.block,
             washout_ms=load.block * 250,
@@ -166,13 +185,13 @@ async def _sleep_until(unix_s: float) -> None:
 
 
 class Process:
-    """Runs every `count`th node."""
+    """Runs its share of one region's nodes."""
 
     def __init__(self, config: ClientConfig, load: Load) -> None:
         self._load = load
         from_us = int((load.start + load.surge_at) * SECOND_US)
         surge = Surge(from_us, from_us + int(load.surge_for * SECOND_US), load.surge_times)
-        self._shared = Shared(config, Source(load.precision, load.reuse), surge)
+        self._shared = Shared(config, Source(load.precision, load.reuse), surge, load.clients)
         self._caught_up_s = self._last_cut_s = 0.0
         self._recording: set[Node] = set()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -181,7 +200,9 @@ class Process:
     async def run(self, index: int, count: int) -> Sent:
         load = self._load
         watching = [asyncio.create_task(each) for each in (self._watch_for_stalls(), self._await_halts())]
-        for number, node in list(enumerate(layout(load)))[index::count]:
+        clusters = set(by_region(load)[index % load.regions])
+        nodes = [(number, node) for number, node in enumerate(layout(load)) if node[0] in clusters]
+        for number, node in nodes[index // load.regions :: count // load.regions]:
             self._keep(asyncio.create_task(self._slot(f"bulk-{number}", *node)))
         self._keep(asyncio.create_task(self._pass_streams(load.surge_streams / count)))
         while self._tasks and time.time() < load.end + load.drain:
@@ -312,6 +333,7 @@ def merge(parts: Iterable[Sent]) -> Sent:
 
 def send(config: ClientConfig, load: Load, processes: int, index: int = 0, count: int = 1) -> Sent:
     """Be machine `index` of `count`."""
+    assert count % load.regions == 0, "each region needs as many machines"
     load = msgspec.structs.replace(load, start=load.start or time.time() + load.ramp + 2)
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
         shares = [(index + number * count, processes * count) for number in range(processes)]

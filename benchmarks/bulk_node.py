@@ -31,10 +31,10 @@ from switchback.node.spool.recorder import CUT_BYTES
 from switchback.node.spool.records import Origin, Progress
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, GrantState, decide, to_next_edge_us
-from switchback.wire.batch import Batch, Group
+from switchback.wire.batch import Batch, ClientChange, Group
 from switchback.wire.messages import Ack, ExperimentGrant, Grant
 from switchback.wire.packing import pack
-from switchback.wire.rounding import Rounding
+from switchback.wire.rounding import Rounding, Use
 from switchback.wire.stamp import Stamp
 
 MOST_ROWS = CUT_BYTES // (8 * (2 + len(METRICS)))
@@ -105,12 +105,16 @@ class Entry(NamedTuple):
 class MemorySpool:
     """What a link uses of a spool. It holds whatever the servers have not answered, without a limit."""
 
-    def __init__(self, node: str, record: Record) -> None:
+    def __init__(self, node: str, record: Record, clients: int = 0) -> None:
+        self._clients = clients
         self.origin = Origin(uuid.uuid4().hex, node, "app", "", clock.monotonic_us(), 0)
         self.progress = Progress()
         self.entries: OrderedDict[int, Entry] = OrderedDict()
-        self.backlog = SimpleNamespace(entries=self.entries, read=lambda entry: entry.data)
+        self.backlog = SimpleNamespace(
+            entries=self.entries, read=lambda entry: entry.data, settle_answered=lambda _: None
+        )
         self.unanswered_seq = 0
+        self.uses: tuple[Use, ...] | None = None
         self._grants: tuple[ExperimentGrant, ...] = ()
         self._fix: Fix | None = None
         self._record = record
@@ -120,7 +124,10 @@ class MemorySpool:
         progress, groups = self.progress, tuple([group for group, _ in rows])
         seq, follows, floor_us = progress.next_seq, progress.checksum, progress.watermark_us or 0
         batch = Batch(1, self.origin.stream, seq, watermark_us, (), groups, b"", follows=follows)
-        dating = progress.fix and dating_of(batch, progress.fix, self._grants)
+        if self._clients and not seq:
+            joined = (ClientChange(f"{self.origin.node}:{n}", watermark_us) for n in range(self._clients))
+            batch = msgspec.structs.replace(batch, clients=tuple(joined))
+        dating = progress.fix and dating_of(batch, progress.fix, self._grants, self.uses or ())
         if rows:
             assert rounding
             batch = pack(batch, b"".join([planes for _, planes in rows]), rounding, floor_us, seq)
@@ -176,6 +183,7 @@ class Shared:
     config: ClientConfig
     source: Source
     surge: Surge
+    clients: int = 0
     record: Record = field(default_factory=Record)
     random: Random = field(default_factory=Random)
     _stamps: dict[object, tuple[Stamp, ...]] = field(default_factory=dict)
@@ -208,9 +216,17 @@ class Node(GrantHolder):
     """One stream. It records `rate` rows a second from `begin` on."""
 
     def __init__(self, cluster: str, name: str, rate: float, shared: Shared) -> None:
-        self.batches = MemorySpool(name, shared.record)
+        self.batches = MemorySpool(name, shared.record, shared.clients)
         config = shared.config
-        link_config = LinkConfig(cluster, config.node_token, config.ingest, self._open, clock, shared.random)
+        link_config = LinkConfig(
+            cluster,
+            config.node_token,
+            config.ingest,
+            self._open,
+            clock,
+            shared.random,
+            regions=config.regions_by_address,
+        )
         super().__init__(link_config, cast(Spool, self.batches))
         self.sending = asyncio.create_task(self.link.run())
         self.informed = asyncio.Event()

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from fractions import Fraction
 
 import msgspec
@@ -39,13 +40,13 @@ def collect(install: Install, load: Load, begun_s: int, ended_s: float) -> Holdi
     """Wait for the seals up to `ended_s`. A block that ends too far ahead is read from its shards' logs."""
     client, deadline_s = Client(install.config, patience_s=load.drain), time.time() + load.drain
     blocks = math.ceil((ended_s - begun_s) / load.block)
-    too_far = begun_s + blocks * load.block > ended_s + 60
-    holdings: Holdings = {}
-    for name in load.experiment_names:
-        held = holdings[name] = defaultdict(Held)
+    too_far = begun_s + blocks * load.block > ended_s + load.drain / 2
+
+    def in_seals(name: str) -> dict[str, Held]:
+        held, clusters = defaultdict[str, Held](Held), len(load.clusters_of(name))
         while True:
             sealed = [block for block in sealed_blocks(client, name) if block.block < blocks]
-            if len(sealed) >= (blocks - too_far) * load.clusters or time.time() > deadline_s:
+            if len(sealed) >= (blocks - too_far) * clusters or time.time() > deadline_s:
                 break
             time.sleep(1)
         for block in sealed:
@@ -55,6 +56,10 @@ def collect(install: Install, load: Load, begun_s: int, ended_s: float) -> Holdi
                 confirmed + counts.excluded, confirmed, block.excluded.get("clock", 0), sums
             )
             held[block.cluster].rounding += int(math.ulp(sums[0] / Fraction(LATENCY_UNIT)) / 2)
+        return held
+
+    with ThreadPoolExecutor(8) as pool:
+        holdings = dict(zip(load.experiment_names, pool.map(in_seals, load.experiment_names), strict=True))
     for each in asyncio.run(behind_the_api.open_blocks(install)) if too_far else ():
         if each.end_us > ended_s * 1e6:
             sums = [each.sums[metric] for metric in METRICS]

@@ -4,6 +4,7 @@ Three real servers hold two experiments that the stand-in fleet has run: 2 clust
 clusters by 100 blocks with up to 10 million measurements. Commands that need no seals get 400 clusters by
 1,008 blocks. Each line is the median of three runs of the real command or HTTP call, after one to warm up.
 Words choose lines by name. With --keep, the install and the files stay in DIR, for the next run.
+With --finished, that many short experiments are run to their end first.
 
 It uses only the command and the API, so the same file can time an earlier commit.
 """
@@ -32,7 +33,9 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet
 
+from switchback.cli.client import Client
 from switchback.config import TLS_NAME, load_config
+from switchback.schedule.experiment import Experiment, Metric
 
 RUNS = 3
 LONG_S = 15
@@ -91,6 +94,26 @@ def fill(sizes: Sizes) -> None:
     switchback("fleet", *load.split(), f"--duration={blocks + lead_s + 2}s", "--autoscale", "0")
     for size in sizes:
         write_tables(size)
+
+
+def finish(count: int) -> None:
+    from verification.harness.creating import create_soon  # 0.5.0 lacks it.
+
+    client, metrics = Client(), {"latency_ms": Metric("lower")}
+    for number in range(count):
+        experiment = Experiment(
+            name=f"finished-{os.getpid()}-{number}",
+            weights={f"done-{number % 50}": 1.0},
+            start_us=0,
+            block_us=1_000_000,
+            washout_us=250_000,
+            blocks=4,
+            seed=number,
+            primary="latency_ms",
+            metrics=metrics,
+        )
+        create_soon(client, experiment, lambda: time.time_ns() // 1000 + 4_000_000)
+    time.sleep(30)  # For their seals and verdicts.
 
 
 def get(path: str) -> bytes:
@@ -175,12 +198,14 @@ def measure(work: Callable[[], bytes], servers: list[psutil.Process]) -> str:
     )
 
 
-def run(words: list[str], sizes: Sizes) -> None:
+def run(words: list[str], sizes: Sizes, finished: int) -> None:
     os.environ["SWITCHBACK_CONFIG"] = str(Path("install/client.toml").absolute())
     switchback("up", "install", "--servers", 3)
     try:
         if not Path(f"{[*sizes][-1]}.parquet").exists():
             fill(sizes)
+        if finished:
+            finish(finished)
         pids = [
             pid for server in json.loads(switchback("status", "--json"))["servers"] for pid in server["pids"]
         ]
@@ -198,13 +223,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--keep", type=Path)
     parser.add_argument("--small", action="store_true", help="leave out the large inputs")
+    parser.add_argument("--finished", type=int, default=0)
     parser.add_argument("words", nargs="*", default=[""])
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         folder = options.keep or Path(scratch)
         folder.mkdir(exist_ok=True)
         with contextlib.chdir(folder):
-            run(options.words, {"small": SIZES["small"]} if options.small else SIZES)
+            run(options.words, {"small": SIZES["small"]} if options.small else SIZES, options.finished)
 
 
 if __name__ == "__main__":

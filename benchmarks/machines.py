@@ -108,9 +108,7 @@ def conduct(options: argparse.Namespace) -> None:
 
 
 def _halt(seen: Conducted, number: int) -> None:
-    client, asked_s = Client(patience_s=seen.load.drain), seen.load.start + seen.load.halts[number]
-    time.sleep(asked_s - time.time())
-    client.call("POST", f"/v1/experiments/{seen.load.halted_names[number]}/halt", urgent=True)
+    asked_s = scale.halt(seen.load, number)
     seen.halts.append(Halt(int(asked_s), time.time() - asked_s))
 
 
@@ -145,7 +143,7 @@ def main() -> None:
             each.add_argument("--count", type=int, default=1)
         if command is report:
             each.add_argument("--fault-at", type=int, help="seconds into the load")
-            each.add_argument("--cut-off", default="", help="the server that was, if any")
+            each.add_argument("--cut-off", nargs="+", default=[], help="the servers that were")
             each.add_argument("--json", action="store_true")
     options = parser.parse_args()
     options.command(options)

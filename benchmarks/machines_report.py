@@ -48,9 +48,10 @@ class Conducted(msgspec.Struct):
     seal_delays_s: list[float] = []
 
 
-def figures(folder: Path, fault_at: int | None, cut_off: str) -> dict[str, Any]:
+def figures(folder: Path, fault_at: int | None, cut_off: list[str]) -> dict[str, Any]:
     seen = msgspec.json.decode(next(folder.rglob("conducted")).read_bytes(), type=Conducted)
-    sent = bulk.merge(msgspec.json.decode(f.read_bytes(), type=bulk.Sent) for f in folder.rglob("*.sent"))
+    parts = {int(f.stem): msgspec.json.decode(f.read_bytes(), type=bulk.Sent) for f in folder.rglob("*.sent")}
+    sent = bulk.merge(parts.values())
     meters = {
         file.stem: msgspec.json.Decoder(Sample).decode_lines(file.read_bytes())
         for file in sorted(folder.rglob("*.meter"))
@@ -93,6 +94,9 @@ def figures(folder: Path, fault_at: int | None, cut_off: str) -> dict[str, Any]:
             "at_their_machines": record.lengths_s("halt_arrival", halt.asked_s, halt.asked_s + 1),
             "others": record.lengths_s("halt_after_connecting", halt.asked_s, halt.asked_s + 1),
         }
+    for region in range(load.regions) if load.regions > 1 else ():
+        its = bulk.merge(part for index, part in parts.items() if index % load.regions == region)
+        found |= {f"region {region}: {name}": value for name, value in of_region(its, load).items()}
     steps_s = range(int(load.start), max(record.counts["acknowledged"]) + 1, STEP_S)
     return found | {
         "declared_down": [f"{name} at {at_s:.1f}" for name, at_s, _ in downs],
@@ -109,6 +113,22 @@ def figures(folder: Path, fault_at: int | None, cut_off: str) -> dict[str, Any]:
         "  senders' stall": [record.lengths_s("own_timer", s, s + STEP_S).get("worst") for s in steps_s],
         "  reconnections": [record.total("reconnections", s, s + STEP_S) for s in steps_s],
         "  streams joined": [record.total("joined", s, s + STEP_S) for s in steps_s],
+    }
+
+
+def of_region(sent: bulk.Sent, load: bulk.Load) -> dict[str, Any]:
+    record, steps_s = sent.record, range(int(load.start), int(load.end), STEP_S)
+    totals = [each for name in sent.totals.keys() - load.halted_names for each in sent.totals[name].values()]
+    return {
+        "confirmed_share": sum(each[1] for each in totals) / max(1, sum(each[0] for each in totals)),
+        "wait_s": record.lengths_s("answer", load.start),
+        "worst waits": [record.lengths_s("answer", s, s + STEP_S).get("worst") for s in steps_s],
+        "joining_s": record.lengths_s("joining", load.start),
+        **{
+            f"{kind} at {at_s}": record.lengths_s(kind, load.start + at_s, load.start + at_s + 1)
+            for at_s in load.halts
+            for kind in ("halt", "halt_arrival", "halt_after_connecting")
+        },
     }
 
 
@@ -132,7 +152,7 @@ def _window(record: Record, meters: dict[str, list[Sample]], from_s: float, to_s
 
 
 def _declared_down(
-    folder: Path, meters: dict[str, list[Sample]], load: bulk.Load, cut_off: str
+    folder: Path, meters: dict[str, list[Sample]], load: bulk.Load, cut_off: list[str]
 ) -> list[tuple[str, float, bool]]:
     """From the servers' logs: who, when in the load, and whether it had been running all along."""
     said = []
@@ -146,7 +166,7 @@ def _declared_down(
             ids = [set(s.cores) for s in meters[name] if s.second <= at_s - RESTART_S][-1:]
             ids += [set(s.cores) for s in meters[name] if s.second > at_s][:1]
             ran = len(ids) == 2 and any(each.startswith("server") for each in ids[0] & ids[1])
-            downs.append((name, at_s - load.start, ran and name != cut_off))
+            downs.append((name, at_s - load.start, ran and name not in cut_off))
         last_s[name] = at_s
     return downs
 

@@ -40,12 +40,15 @@ _TENFOLD = {**_LARGE, "nodes": 30_000, "rate": 20e6, "ramp": 30, "servers": 5, "
 _FIFTYFOLD = {**_LARGE, "nodes": 100_000, "rate": 100e6, "ramp": 45, "servers": 8, "server_processes": 4}
 _FIFTYFOLD |= {"processes": 12, "reuse": 50, "seconds": 52, "boundary": 20}
 _SPLIT = {"clusters": 4, "busiest": 0.8, "rate": 20e6, "precision": "0.1%", "processes": 6, "reuse": 50}
+_REGIONS = {**_REAL, "clusters": 600, "experiments": 100, "nodes": 30_000, "clients": 8, "rate": 400e6}
+_REGIONS |= {"regions": 3, "block": 300, "boundary": 20, "ramp": 45, "drain": 400, "reuse": 50}
 ROWS: dict[str, dict[str, Any]] = {
     "farepath": {**_REAL, "cores": 2},
     "workers": {**_REAL, "cores": 2, "nodes": 24_000, "ramp": 30, "processes": 4},
     "tenfold": {**_TENFOLD, "processes": 12, "reuse": 10, "settle": 40, "boundary": 60, "seconds": 100},
     "fiftyfold": _FIFTYFOLD,
     "fiftyfold-kill": {**_FIFTYFOLD, "kill": 14, "boundary": 35, "seconds": 62},
+    "regions": {**_REGIONS, "servers": 27, "seconds": 130},
     "split": {**_SPLIT, "seconds": 60, "kill": 30, "audit": True},
     "catch-up": {**_REAL, "cores": 2, "backlog": 600, "processes": 4, "boundary": 15, "seconds": 60},
 }
@@ -83,12 +86,20 @@ def head_start_s(options: argparse.Namespace) -> int:
 def create(options: argparse.Namespace, install: Install) -> tuple[bulk.Load, int]:
     """Return the load, with its start, and the Unix second at which its experiments begin."""
     load = bulk.load_of(options)
-    start_s = int(time.time() + load.ramp + 6 + len(load.experiment_names))
+    start_s = int(load.start or time.time() + load.ramp + 6 + len(load.experiment_names))
     if (begun_s := start_s - head_start_s(options)) < start_s - 1:
         asyncio.run(behind_the_api.create_in_the_past(install, bulk.experiment_files(load, begun_s)))
     else:
         bulk.create(load, begun_s)
     return msgspec.structs.replace(load, start=start_s), begun_s
+
+
+def halt(load: bulk.Load, number: int) -> float:
+    """Halt one of the load's experiments when that is due. Return that time."""
+    client, due_s = Client(patience_s=load.drain), load.start + load.halts[number]
+    time.sleep(due_s - time.time())
+    client.call("POST", f"/v1/experiments/{load.halted_names[number]}/halt", urgent=True)
+    return due_s
 
 
 def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
@@ -108,6 +119,7 @@ def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
     marks: dict[int, Counter[str]] = {}
     with ThreadPoolExecutor() as pool:
         sending = pool.submit(bulk.send, install.config, load, options.processes)
+        halting = [pool.submit(halt, load, number) for number in range(len(load.halts))]
         killed = None
         growing, later = [], list(zip(stages_s[1:], options.grow, strict=False))
         while not sending.done():
@@ -122,6 +134,8 @@ def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
                 growing.append(pool.submit(install.up, later.pop(0)[1]))
         for grown in growing:
             grown.result()
+        for halted in halting:
+            halted.result()
     sent = sending.result()
     reader.until_s = end_s
     record = sent.record
@@ -153,6 +167,8 @@ def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
         "busiest_seal_delays_s": [block["delay_s"] for block in blocks if block["cluster"] == BUSIEST],
         "audit_s": audit_s,
         "wait_s": record.lengths_s("answer", start_s),
+        "joining_s": record.lengths_s("joining", start_s),
+        "halt_s": record.lengths_s("halt"),
         "bytes_per_measurement_per_copy": sum(copies) / min(3, len(copies) - options.down) / millions / 1e6,
         "peak_server_mb": meter.peak_bytes / 1e6,
         "processes": {server.name: len(server.pids) for server in install.servers()},

@@ -134,7 +134,7 @@ def report(history: History, melts: bool) -> None:
         print(
             f"harm seen from {second(one.harmed_us)}, suspended on {one.where} at {second(one.from_us)}, "
             f"recovered at {second(one.recovered_us)}, resumed at {second(one.until_us)}, "
-            f"evidence {one.evidence}"
+            f"{one.stage}"
         )
     if melts:
         failing_us = sum(

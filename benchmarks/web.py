@@ -16,8 +16,8 @@ from pathlib import Path
 import numpy as np
 from playwright.sync_api import sync_playwright
 
-from switchback.analysis.panel import Panel
-from switchback.analysis.panel_parts import PartBuilder
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.panel_parts import PartBuilder
 from switchback.analysis.results import results
 from switchback.ledger.seal import MetricSummary, Missing, Seal
 from switchback.schedule.experiment import Experiment, Metric

@@ -57,6 +57,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Allowing for other experiments](other-experiments.md)
 - [Quantiles in holds](held-quantiles.md)
 - [Worse or missing evidence never helps treatment](evidence-never-helps.md)
+- [Deciding whether an effect lasts](lasting-verdicts.md)
 
 ### The schedule, halts and time
 
@@ -75,6 +76,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [In doubt, stay on control](stay-on-control.md)
 - [What the watch does where it cannot judge](watch-cannot-judge.md)
 - [Fleet time never goes back](time-never-goes-back.md)
+- [A harm watch with stages, and one test on randomized probes](randomized-probes.md)
 
 ### The SDK
 
@@ -98,7 +100,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [A callback changes only its own process](own-settings-only.md)
 - [How a node tells of deaths and unrecorded requests](telling-of-deaths.md)
 - [The SDK without the GIL](free-threads.md)
-- [A Granian worker that never stopped](granian-lost-sigterm.md)
+- [One relay for each machine, and thin clients](relay.md)
 
 ### The agent
 
@@ -115,6 +117,9 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Fitting LRU against LFU into ten minutes](valkey-example.md)
 - [Targets: one interface, and one function that chooses](targets.md)
 - [Counters are declared, and a source has one writer](declared-counters-and-single-writers.md)
+- [Measuring from a central store](central-stores.md)
+- [A gauge over a counter](cost-as-a-metric.md)
+- [Kubernetes objects as targets](kubernetes.md)
 
 ### Counting and sealing
 
@@ -153,6 +158,10 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Servers in containers](containers.md)
 - [Using every core, and moving shards](workers-and-balance.md) (since replaced)
 - [Checksums lie beside the values, and an operator opens an empty install](metadata-checksums.md)
+- [A commit that a member applies differently leaves a mark](etcd-marks.md) (left out at the merge)
+- [One process, or doors and owners](one-process.md)
+- [What an idle install costs](quiet-control.md)
+- [Rounds, one tick, and one copy fewer](rounds.md)
 
 ### Storage
 
@@ -167,6 +176,9 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Backup, restore, and who did what](backup.md)
 - [Placing copies and seats by zone](zones.md)
 - [Judging wholeness from the logs](what-the-logs-name.md)
+- [Going on after blocks are lost](lost-blocks.md)
+- [Rebuilding an install from its packs](rebuild.md)
+- [A server tracks only its own packs](own-packs.md)
 
 ### Results and interfaces
 
@@ -178,6 +190,16 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [The command line and the experiment file](command-line.md)
 - [Metrics, logs and the API's description](monitoring.md)
 - [Limits on HTTP callers](http-limits.md)
+- [Many teams on one install](teams.md)
+- [Experiments are dealt to readers](dealt-readers.md)
+- [A Java client with nothing but the JDK](java-client.md)
+- [When a fault sends the same bytes as health](same-bytes.md)
+- [Spanning regions](regions.md)
+- [Reports that stop are not requests that vanish](silent-clusters.md)
+- [What a server still costs, and what would lower it](what-a-server-costs.md)
+- [What the fixes of 0.5.0 cost](what-fixes-cost.md)
+- [Several candidates in one experiment](candidates.md)
+- [Launching a winner](launch.md)
 
 ### Testing and measuring
 
@@ -201,12 +223,32 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Past runs](past-runs.md)
 - [Thirty-three minutes of tests, and the cases that failed on more workers](test-time.md)
 - [Holding the record against the promises of 0.6.0](checking-new-promises.md)
+- [Three regions at 400 million a second](three-regions.md)
+- [Farepath, through to a verdict](farepath-verdict.md)
+- [Making the suite steady](steady-tests.md)
+- [The outside check of release 0.6.0](promise-check.md)
+
+### The merge of 0.8.0
+
+- [Merging the parked features with the fixes](merge.md)
+- [Merging the agent](merge-agent.md)
+- [Merging the analysis](merge-analysis.md)
+- [Merging the servers' core](merge-core.md)
+- [Merging deploy and the metadata](merge-deploy.md)
+- [Merging the SDK, the relay and its clients](merge-node.md)
+- [The merge: storage and backups](merge-storage.md)
+- [The merge: commands, routes, page and manual](merge-surface.md)
+- [One harm watch from two](merge-watch.md)
+- [Which ends of a Go or Java process are deaths](endings-in-go-and-java.md)
+- [Tests on the wall clock run in a phase of their own](test-phases.md)
+- [The first line says what a run could not see](unseen-in-the-first-line.md)
 
 ### Seen by a newcomer
 
 - [First use](first-use.md)
 - [Reading the code as a newcomer](design-review.md)
 - [Cutting the manual](manual.md)
+- [Trying the recipes as a new user](recipes.md)
 
 ## Bugs
 

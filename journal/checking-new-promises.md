@@ -10,7 +10,7 @@ each with planted lies.
 |---|---|
 | A door that was preempted overstated how long it had held a Ping, so sound batches were excluded as `clock`. It showed only on a busy machine, in 4 of 14 runs. | Fixed |
 | `exec` lost the count of open requests, with no death to show it. | Fixed, unless the spool's page is full just then |
-| A treatment that was 25% worse was withheld for `contamination`, and so never halted. | Open, with an expected failure |
+| A treatment that was 25% worse was withheld for `contamination`, and so never halted. | Fixed by [the new rule](lasting-verdicts.md) |
 
 After the first fix all 42 runs passed, on seed 2710 at d74929c9. After the second, 11 of them were repeated at 15f2ce76, and passed.
 
@@ -24,4 +24,4 @@ An independent check read each.
 | `pages` | It accepts the grid's new state, but only drawn as treatment, and where the seal has suspended rows. That state is drawn for open blocks too, so it says nothing of sealing. |
 | The lie about newborns | It could be empty. It now removes a newborn from every roster. |
 | `unrecorded` (new) | After its first trial failed, it excuses a killed process's last 13 s, since that count is as of its last batch. The manual states the limit. |
-| `losing-arm` (new) | **Its workload was eased after its first trial failed:** it has no slow or mixed requests. Give them back once a loss halts in spite of contamination. |
+| `losing-arm` (new) | **Its workload was eased after its first trial failed:** it lost its slow and mixed requests. It has them back now that a loss halts in spite of contamination, and passes on three servers. |

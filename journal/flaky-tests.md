@@ -35,10 +35,34 @@ from the kernel and closed it again, which has the same gap. No run failed of th
 | Pass listening sockets to the server | etcd and Valkey open their own. |
 | Leave a connection in TIME_WAIT on the first port, and probe without `SO_REUSEADDR` | Chosen. It holds for a minute, across processes, with no file. Servers set that option, so they can bind. |
 
-Of 200 draws by 8 processes, 17 were repeats before, and none after. A server that has been down for over a minute can still lose its ports.
+Of 200 draws by 8 processes, 17 were repeats before, and none after. A server that has been down for over a minute can still lose its ports. One later run failed on a port in use, so each test now keeps its ports bound until it ends.
+
+## A faster etcd outran a test
+
+CI failed once in 6,600 tests: 200 puts of 200 kB did not fill a quota of 8 MB. To save CPU, etcd had been set to write its file every 5 s, and it sees its size only then.
+On a quiet machine all the puts ended first. On my busy one they never did, so no run of mine could have shown it. The test now makes the same puts, waits until etcd
+shows the size, and demands that the next is refused.
+An independent check found the new `fill` as strict. It is only a set-up, and still demands the refusal and every member's alarm.
+
+## `halt` said that silent processes were on control
+
+Two tests that pause a process both saw `halt` exit with 0, in one run. I took it for a race in `halt`. But the paused replica's own log has it answering, and being put on
+control, in the second in which the other test failed. So something outside the tests had woken both, and `halt` was right. I did not find what.
+
+Reading the code for that race found three real ones, each now with a test:
+
+| What `halt` took as proof | When that was false |
+|---|---|
+| A node's batch was committed two seconds after the halt | The batch had waited in a queue since before it. |
+| The same | The node's packets arrive, and the server's do not. |
+| The server that was asked named nothing | It had not read the halt yet. |
+
+A batch now names the halts that its node knows of. Using only the batch's watermark would have needed no new field, but leaves the second case. It remains the rule for
+nodes that do not say, and for a halt that no grant tells of.
 
 ## Smaller things
 
+- In blocks of a second, a `harmful` verdict can halt an experiment before the watch's random probes do. `test_attention.py` demanded the watch's words, and failed twice. It now demands those of the recorded cause.
 - Outside CI, Hypothesis fails an example that takes 200 ms. Most property tests had that deadline, and now none has.
 - `get-tool.sh` took any etcd on PATH, even one that the launcher refuses. It now passes those over, and `make test` names the one that it got.
 - With `PYTHONDONTWRITEBYTECODE` set, every process compiled its imports. `make install` then compiles them once, for 18 CPU-seconds.
@@ -71,3 +95,8 @@ These are traced, and left as they are.
 | `test_a_treatment_can_crash_nodes_and_fail_requests_fast`, once | At a load of 230, the reader, which has a low priority, had not started within the client's patience. |
 | `test_one_of_many_racing_writers_wins[etcd]`, once | One of 20 TLS handshakes at once outlasted the store's limit on connecting. Only a longer limit would help. |
 | The Valkey example's test | It did not fail in 12 runs, but one used 96% of the limit: its interval happened to be half as wide as usual. The truth varies by 0.4 points between runs, and no interval covers that. It comes from the LRU copy, whose hit rate stays at one level throughout a run, between 47.7 and 49.8%. Leaving out the failover changed the truth by at most 0.2. Why the level differs is not known. |
+
+## A command that aborted after its work
+
+`give-up` on S3 printed its answer and ended with SIGABRT. The library's thread wakes the event loop, and may run again only while Python shuts down. On a busy machine a script that ended
+just after one request aborted in 23 of 120 runs. With a wait at exit for such a thread, it did in none of 300.

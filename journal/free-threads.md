@@ -14,3 +14,7 @@ inside the SDK's calls. `tests/node/test_free_threads.py` has eight threads reco
 
 An independent check then forked beside busy threads, and a child hung before `fork` returned. A fork stops the other threads, which lets go of
 their sections. But the likely cause is that a contended lock is handed straight to a waiter, who is stopped while holding it. A child now gets a new lock, and 100 of 100 run.
+
+On a crowded machine that test still hung now and then. gdb showed the same cause in another lock: the one that Python gives the dictionary of open requests.
+With four threads doing nothing but add to it, 3 of 23 children hung. Threads now queue for a lock that a child replaces, so the dictionary's own is never contended.
+None of 51 then hung, nor of 514 under three other loads. With a GIL no lock is taken. Any other object that threads contend for, the app's too, can hang a child in this way.

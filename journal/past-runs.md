@@ -620,3 +620,77 @@ second. The first row is one run and the rest are three, on a 32-core AMD EPYC v
 | The same | 5,000 | 5,000 | **60 to 95%** | 240 MB |
 
 The server took 8% of a core at most. An agent is one thread, so for large exports use protobuf, or OTLP's usual interval of a minute.
+
+## Benchmarks of release 0.4.0
+
+### Faults and overload on separate machines
+
+Each server and each sender had its own AMD EPYC virtual machine. Each row is one run, at the commit that it names.
+A wait is from a batch's cut to its answer, and its p99 is over the batches of the 30 s from the fault on.
+
+| Load and servers | Fault | Wait: p99 | Worst | Goal | Connections a stream | A halt reaches connected nodes (goal 1 s) | Commit |
+|---|---|---|---|---|---|---|---|
+| Farepath, three of 2 cores | One loses power | 2.1 s | 3.2 s | 5 s | 0.33 | 0.2 s | b82b9b0 |
+| | One is cut off | 2.1 s | 3.7 s | 5 s | 0.34 | 0.1 s | ea790f5 |
+| 24,000 streams, three of 2 cores | One loses power | 4.4 s | 7.0 s | 8 s | 0.33 | 1.0 s | a6c6a8f |
+| | One is cut off | 3.4 s | 5.0 s | 8 s | 0.33 | 0.9 s | ea790f5 |
+| | All lose power for 5 s | 17.5 s | 18.2 s | 20 s | 1.00 | 0.4 s | a6c6a8f |
+| Tenfold, seven of 4 cores | All lose power for 5 s | 12.3 s | 15.1 s | 25 s | 1.00 | 0.2 s | 86d15fd |
+| Fiftyfold, ten of 4 cores | The busiest loses power | 1.7 s | 4.5 s | 10 s | 0.10 | 1.0 s | db7523f |
+
+Tenfold is 30,000 nodes and 20 million measurements a second, and fiftyfold is 100,000 nodes and 100 million. Both have ten experiments in 400 clusters.
+Fiftyfold ran for 135 s, across a block's end. Before the fault it took 99.9 million a second at a cost of 0.12, and no wait was over 2.9 s. Its seals
+took up to 17.9 s, and its largest server had 1.45 GB. Its senders needed 0.06 s more to read the halt. It was not tried on six servers.
+The margins are small beside the machines' differences, and [runs of commits just before these](waiting-room.md) missed the goals.
+
+Catching up on late batches was [last measured for 0.3.0](#larger-loads).
+
+| Overload of Farepath for a minute, on three servers of 2 cores | Taken a second | Goal: 90% of capacity, at three times capacity | A halt reaches connected nodes | Commit |
+|---|---|---|---|---|
+| 100 million measurements a second, where capacity is about 35 million | 37 million | Met | 0.7 s | b82b9b0 |
+| 3,300 new streams a second, where capacity is about 1,470 | 1,320 | **Not shown:** it is 90% at 2.2 times | 0.4 s | a6c6a8f |
+
+In both, no connected node was dropped, and the servers recovered by themselves. The flood, and the run that found the capacity in measurements,
+failed the rig's check that no sender stalls for a second, so their figures are rough.
+
+[Benchmarks](../docs/benchmarks.md#on-separate-machines) has the method. The machines differed in speed, and their network took up to half of a server's cores in a recovery.
+
+### Interfaces up to release 0.4.0
+
+These are from busy machines. [An earlier section](#interfaces) has their methods.
+
+| What | Size | Cost | In `benchmarks/` |
+|---|---|---|---|
+| `analyze`, CSV or Parquet | 4.8 million rows | 2.9 or 2.0 s | `interfaces.py` |
+| The first `results` on an empty disk | 400 clusters, 1,008 blocks, ten experiments | 8.1 to 9.7 s | `reports.py --experiments 10` |
+| `results` beside busy experiments, on three 2-core servers, of a goal of 2 s | 441 calls in three runs, with first reads | 0.4 s, and at worst 1.1 s | `quiet_reads.py --seconds 100` |
+| An experiment's page, after new seals or none | 400 clusters, 1,008 blocks | 1.3 s or 21 ms | `web.py` |
+| `audit`; `export` | 121 million measurements | 3.6 s; 29 s | `audit.py --seconds 60 --export` |
+| A request with a label | No label, 1 value or 80 | 224, 400 or 586 ns | `labels.py` |
+| ASGI or WSGI middleware | A request | 6.7 µs | `agent.py` |
+| The agent: a flag; recording | 1 flag; 100 measurements | 0.2 ms; 20 ms | `agent.py` |
+| Following a Valkey cluster | 128 servers | 0.55 cores, 0.3 s to flip all | `valkey_cluster.py --servers 128` |
+| Scraping | 100 sources of 5,000 series, every 10 s | 25 to 30% of a core | `series.py --seconds 20` |
+| OTLP in protobuf; in JSON | The same, on a busy machine | 38 to 41%; **60 to 95%** of a core | `series.py --seconds 20` |
+
+In three runs at once for release 0.3.0, at d60ac47, a lone node's request took 1.90, 1.96 and 2.33 µs, against the peer's 8.95, 8.86 and 8.31.
+With no `precision`, that release stored 3.74 bytes for float32 values, and 7.25 for float64.
+
+## Runs at earlier commits of release 0.6.0
+
+With 3,000 real nodes, cb6e7550 cost 0.124, 0.130 and 0.145. By turns, 0.5.0 cost 0.194, 0.196 and 0.205.
+
+The table has three runs each at 8048817f, by turns with 0.5.0, with [today's options](../docs/benchmarks.md#with-deploys-many-streams-or-heavy-batches).
+Times are in seconds, and the worst of the three runs.
+
+| Load | Cost | Goal | Wait: median, p99, worst | Join | Block end to readable | Halt | Largest server | Bytes a measurement a copy | The senders' cost, median |
+|---|---|---|---|---|---|---|---|---|---|
+| Farepath | **0.167, 0.175, 0.182** | 0.11 | 0.66, 1.3, 1.7 | 1.3 | 13.3 | 0.36 | 536 MB | 2.04 | 0.39 |
+| With 0.5.0 | 0.216, 0.222, 0.256 | | 0.48, 1.1, 1.6 | 0.6 | 13.5 | 0.34 | 481 MB | 2.04 | 0.39 |
+| The same traffic in 24,000 streams | **0.555, 0.601, 0.622** | 0.25 | 0.84, 2.5, 2.9 | 1.8 | 14.0 | 0.82 | 764 MB | **3.04** | 2.6 |
+| With 0.5.0 | 0.625, 0.634, 0.717 | | 0.46, 1.2, 1.7 | 1.0 | 14.1 | 0.78 | 688 MB | 3.04 | 2.5 |
+| 20 million a second, with no deploy or block end | **0.043, 0.044, 0.046** | 0.025 | 0.72, 1.3, 2.2 | | | 0.28 | 664 MB | 1.78 | 0.09 |
+| With 0.5.0 | 0.054, 0.055, 0.068 | | 0.56, 1.2, 2.1 | | | 0.22 | 587 MB | 1.78 | 0.09 |
+
+Nothing was excluded as `clock`, and no node had to connect again. The table predates [two changes to the rounds](rounds.md) and one to the etcd client, and its
+sender made more Pings at a block's end than the SDK does.

@@ -27,6 +27,10 @@ contract keeps scipy and the templates out of the main process and the owners.
 The reader starts once its server has a quorum, and runs below the owners. A server is ready without it, and a read waits for it. It keeps nothing that cannot
 be read again. So one that ends is started again, and one that is paused is killed after a second or two, since nobody else would watch for harm meanwhile.
 
+At first only a heartbeat looked for a paused reader. But with one server, the reader may be paused in its turn at SQLite, and the heartbeat then waits for it.
+Once, `halt` timed out for that, after 15 s. The server now also looks each second while its heartbeat is overdue. With that moment forced, `halt` took 2.6 to 4.5 s in four runs.
+A longer timeout for `halt` would have left every other commit waiting.
+
 ## What it gave
 
 Three runs of each by turns, of 100 s, on an idle 32-core machine, with each server held to two cores. Two more installs ran on other cores during the new

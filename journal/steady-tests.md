@@ -3,6 +3,7 @@
 CI often failed on one test of some 7,000, and on a different one each time. Such a test fails once in 10 to 100 runs, so repeats alone cannot find them.
 Most causes were found by reading: what if the victim leads etcd, the phase in the block is the worst, or a process stalls here? A few were then forced.
 The others are reasoned, not shown. [An earlier search](flaky-tests.md) has the first kinds. Nine causes were bugs in the product, and have pages in [bugs](bugs/README.md).
+[The two phases of the suite](test-phases.md) have a page of their own.
 
 ## The four that failed CI
 
@@ -179,3 +180,72 @@ test_halt_reach, and repeated calls to etcd or `status` in tests of installs. A 
 
 Its mean grows as later nodes join, and a limit of 1e18 kept the default rule off it. Once a lax limit no longer did that, the watch suspended much of the parts `endings` and `churn`.
 It now has a margin of 1e18 instead. No check changed.
+
+## The parked work's own search
+
+The first sections above were ported from the parked work (bd0dd2e5). This is the rest of its account. Where it eased a test of 0.7.0 in a way that is under "Not taken",
+the merge was to keep 0.7.0's form.
+
+### How it found the causes
+
+- **Reading** found most. Of each assert that rests on real processes, clocks or chance, we asked: what if the victim leads etcd, the phase in the block is the worst, or a process stalls here for three seconds?
+- **Forcing the bad case** proved some: killing the leader, pausing a worker inside its turn at SQLite, or adding stalls of up to 2 s. The other races are reasoned, not shown.
+- **One pass at about eight times overload** brought out rare races at once. Some of its failures came from stalls that CI would not see.
+- **Repeated passes** then checked the fixes. They ran the folders that use real processes, on 32 cores that other work shared.
+
+| Pass | Commit | Load average at its end | Passed | Failed | Time |
+|---|---|---|---|---|---|
+| 1, overloaded | 0bcaac2b | 171 | 5,723 | 31 | 27:28 |
+| 2 | 758828a0 | 91 | 5,787 | 1, not by chance: this journal's index lacked a page | 14:29 |
+| 3 | 10121e47 | 105 | 5,793 | The same one | 14:22 |
+| 4 | 6f5b4c7d | 128 | 5,795 | None | 13:58 |
+| 5 | 3d607af2 | 77 | 5,804 | 1, by chance: at a load of 145, the Kubernetes example found +6 for a truth of -84 | 13:15 |
+| 6 | eb9f188f | 17 | 5,805 | 1, not by chance: the index again | 17:13 |
+
+So few passes cannot show that the goal, under one run in twenty, is met.
+
+### Faults in the product
+
+| Fault | Its test now |
+|---|---|
+| During an election in etcd, `remove` and `rotate` blamed a sound server, and a pod could stop beside a dead leader. | deploy/test_elections |
+| `up` bound, for an instant, a port of another install's starting server. | deploy/test_ports |
+| The agent listed all the machine's sockets. That took up to 2.7 s for 11,900, and under load its watchdog killed it. | agent/test_owed_control |
+| With one server, a reader or owner that was paused in its turn at SQLite held up the heartbeat that would replace it. | halting/test_paused_reader, server/test_paused_owner |
+| With no GIL, a forked child could hang on the count of open requests. | node/test_free_threads |
+| A harm watch that took over in the first suspension probed for minutes, where a halt is promised within one. | halting/test_proof |
+| `demo` could skip a block's line of progress. | fleet/test_demo |
+
+### Tests of its own features
+
+| Test | The race | Now |
+|---|---|---|
+| backup/test_give_up | Six seals could all be one cluster's. | Three of each |
+| backup/test_growth; node/test_native | Interned strings, or other threads' objects, counted as growth. | No interning; a process of its own |
+| agent/series/test_central_agent | A scrape fell between two queries. | The target stops first. |
+| agent/series/test_central_example | Random replacements and routing set off three checks, at their stated 0.5% each. | One pod is replaced in every block, and requests go round in turn. |
+| agent/kubernetes/test_objects | An old pod passed for a new one. | It looks at their images. |
+| agent/kubernetes/test_example | Its margin was one replica's cost at an earlier rate. | It follows the rate. |
+| Tests on a control plane | Threads shared one HTTP client, the likely cause of a call that hung. | One each |
+| node/test_labels; server/test_rounds_under_faults | One look could fall on a flip. | One arm; a wait of up to 1 s |
+| relay/test_example | A relay that took over 1.6 s to start left a treatment block on control. | `withheld` passes only for that, and no request may be unstamped in blocks 13 to 18. |
+| relay/test_relay, bad files | None. A refused client is now named until it lets go of its file. | Each damage has its own name, and a new test bounds the span. |
+| Go's middleware test | Closing the body early abandoned the request: 16 of 268 runs. | It closes afterwards: 0 of 700. |
+| Toys central, jetstream, stores and scale | A scrape had 1 s, or a window was empty. | Scrapes of 3 s, a longer run, or no figure. The checks are the same. |
+
+A model that wrote none of these read them.
+
+| Change | Finding |
+|---|---|
+| test_split_live gave the halt 240 s, and halted by hand if the watch had moved. | **Weakened, and restored.** That hid the watch's fault above. It waits 90 s again, with no halt by hand. |
+| The relay example's verdict may be `withheld`. | The test was wrong. Its clients have callbacks, so they run control as soon as the relay ends, and no time is promised for the next to start. |
+| The Kubernetes example's margin went from 10 to 33. | The same rule, one replica. That is a third of the truth at either rate, which full runs put at -29 and -99. An estimate of no effect still fails. |
+| The Prometheus example replaces pods at fixed times. | More now fall in kept windows, but none in a washout or at a block's edge. |
+| Tests of the verdict's rule turn off the wait for rare harm. | With it, they would pass whatever the rule said before day 11. New tests hold the wait itself. |
+| The verdict lost three expected failures, and gained one. | No calibration target was eased. The new one records a miss that the old rule had too: a run of a week can ship before a rare stall. |
+
+### Late changes
+
+The outside check of an upgrade had come to demand an effect within 5% of the truth, in place of within the interval's width. An independent check found that looser, so it now demands both.
+The short Kubernetes example [keeps more of each block](kubernetes.md), and an independent check found its limits unchanged.
+`benchmarks.audit` printed the audit's exit code and did not assert it. So nobody saw that the log which it forges lacked its `Upgrade` record. It now writes that, and asserts.

@@ -67,7 +67,11 @@ Valkey counts the calls, and does not say what they set. Any call broke the vouc
 My first thought was to shorten the loss, but even one interval of 100 ms is 1%. Hiding a change takes two calls, so one call between two like readings costs nothing.
 The count is read before the settings, so a second call could slip between them, and the single call is therefore confirmed by one more `INFO`.
 An operator that sends several calls at once still costs the interval, and the seal and the log name that. Reading more often cannot save its verdict: the check
-bears 62 ms in every 10 s, and a vouch alone starts 100 ms late. The seal would have to say how long a hidden change can have lasted, apart from what it excludes.
+bears 62 ms in every 10 s, and a vouch alone starts 100 ms late.
+So that time stays excluded, but no longer counts as contamination, and the verdict says what it assumes. An operator writes fixed values, which would show at the next
+reading under one arm. Only a writer that saves the setting and restores it between two readings could hide, and it could only shrink the effect. Reading every 20 ms
+would bound even that, but by arithmetic it needs 5,000 readings a second for 100 servers, so it was not built. The expected failure compared the excluded share with
+the check's limit. It now demands the verdict itself, and none if the server is down after each burst.
 
 ## What a halt can claim
 

@@ -41,7 +41,7 @@ three of the cases. Six failed, and with the same messages.
 
 So three of the seven were faults of the product, which a paused virtual machine would have met too.
 
-[A Granian worker that never stopped](granian-lost-sigterm.md) has its own entry.
+[A Granian worker that never stopped](bugs/granian-lost-sigterm.md) has its own entry.
 
 ## A search for a planted bug ran out of time
 

@@ -102,3 +102,4 @@ The seeded simulation steps servers' wall clocks and reboots them, but never fre
 
 An independent check read each of these against the test that it replaces. One was weaker: the test of the server that was down had lost
 its cases in which the others restart. They are back, and pass. No limit, timing, workload or seed of the rest was eased.
+A later one found the split of `test_leaping_clock.py` into ten parts as strict: it has the same 60 seeds and limits.

@@ -57,3 +57,9 @@ so it will not stand in the way of splitting them.
 The servers do not check a bucket, though [`wait` does](bugs/wait-calls-a-frail-install-whole.md), so `lost_bytes` is null on S3. Damage inside a file is found by the scrub or by a read, as before. The figure is a
 lower bound when a link is lost, since what lay behind it cannot be counted. Nothing gives up a lost segment yet, so `wait` fails until it
 returns or expires.
+
+## What the check cost `wait`
+
+Starting a killed server and waiting for it took 3.4 to 4.5 s, against 1.7 to 1.8 s in 0.5.0. `wait` slept half a second before each of its three surveys,
+and each server listed its folder only at its next round of upkeep, up to 2 s later. Now `wait` sleeps only when something is lacking, and the listing starts when it is asked for.
+It takes 2.2 to 2.9 s, against 1.7 to 1.9 s beside it on a busy machine. The server listens about 0.2 s later than in 0.5.0, and `wait` by itself takes about 0.3 s longer.

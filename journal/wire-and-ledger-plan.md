@@ -4,7 +4,7 @@
 
 Candidates, the relay, slow targets, central sources, a node's own suspensions and a rebuild from the logs all change what nodes send or what
 logs hold. Each release so far raised the ledger's format and added branches to it. This page plans them together, so that the move to format 5 is
-the only migration, and the protocol's number stays 1. Only the first table is built. The shapes below it are plans, and nothing was measured.
+the only migration, and the protocol's number stays 1. Changes 1 to 8 are built, with [these departures](#where-the-plan-was-wrong).
 
 ## What is in place
 
@@ -146,3 +146,23 @@ A server that ignored a credential's cluster patterns would give it the whole in
 A door would pass on a node's frames undecoded, and the log would hold them as it does now: `Deliver.batch` is already the node's bytes. Only the feed
 between servers changes, by a new message that `Introduce` offers. No stored format does. The two rewrites, of a repeated call and of rows outside every
 block, stay with the owner.
+
+## Where the plan was wrong
+
+The rules for adding held: eight changes went in side by side, with no new format and no branch on one.
+
+| Planned | Built | Why |
+|---|---|---|
+| A `Catalogued` record in every cluster's log | Servers copy each change of the catalog to kept packs ([rebuild](rebuild.md)). | A history can take 1 MB, which every checkpoint would have held. Credentials and retention come along too. |
+| Three references in each segment | One note of about 60 bytes on the new head | It is smaller. |
+| A `LostNote` report | `History.gaps` ([lost blocks](lost-blocks.md)) | Readers and the analysis have the history already. |
+| `Batch.vanished` | `SourceReport.vanished` | Only sources send it. |
+| A relay's second stream, to vouch | None | A node with the role `cache` keeps its own stream. |
+| A suspension's end in the batch | Only its start, told once | The rows' stamps show how long it lasted. |
+| Nothing more for converging targets | `CacheAnswer.converges_us`, `CacheState.overwritten` and `GrantedRun.holds` | The washout must fit the target, `status` must name a deploy tool, and a restart inside a long hold would hide a leak. |
+| An arm as a plain integer | An enumeration that also takes 2 to 8 | The bytes are the same, and the code for two arms needed no change. |
+| One candidate's suspension as a field of the entry | `GrantedRun.withdrawn` | The winner becomes arm 1 of a later version, so a number means something only within a run. |
+| A new version of spools for candidates | None | The present one is unreleased, and 0.5.0 leaves it alone. |
+| `Hello` names the node's region | The node measures which servers are near | It needs no setting. |
+| Nothing for more experiments | Those past 64 travel in `Grant.replacements` | An older node refuses a longer list. |
+| Nothing for halts | `Batch.halted` | [A late batch proved nothing](flaky-tests.md). |

@@ -46,7 +46,7 @@ The chart passes the pod's label `topology.kubernetes.io/zone`, which Kubernetes
 container that reads the node would work on older clusters, but needs a cluster-wide role, and the pods have no token at all. The spread is
 `ScheduleAnyway`, since a hard rule would strand the pods of an existing release whose volumes are already in one zone. So the seats, which
 are dealt before any pod is placed, can be uneven. `status` says so, and `switchback kubernetes --zones` moves them. The tests' API server
-is 1.34 and has no scheduler, so they check that the chart is accepted and that the value reaches the server, and not the copying itself.
+is 1.34, with the gate `PodTopologyLabelsAdmission` on. With four of six nodes in one zone, the real scheduler put a server in each of the three, and each got its node's label.
 
 ## What the runs found
 
@@ -94,3 +94,4 @@ An independent check found each as strict as before.
 | `test_a_paused_peer_costs_a_replay_one_short_wait` | It paused `a`, which was asked first by name. It now pauses whichever the layout puts first, with the same limits. |
 | `one_sync_is_enough`, a planted bug | It gives the writer a layout that needs one copy, in place of the number. |
 | `test_it_ends_when_a_pack_expires_before_it_is_repaired` | Its servers say that their logs are checked, since it has no logs. |
+| `test_running_servers_with_every_copy_and_every_seat_are_removed_together` | It gave way to a test of the copies at each removal, which is stricter about those. A later independent check missed the removal of every seat, and restored it beside that. It found the set-up that `test_await_copies.py` shares unchanged. |

@@ -17,16 +17,26 @@ valkey-server)
     debian="redis-tools libjemalloc2 liblzf1 libatomic1" wanted="Valkey, or Redis 7 or later" ;;
 weed)
     programs=weed debian="" conda=seaweedfs wanted="SeaweedFS 4.18 or later" ask_version=version ;;
+nats-server)
+    programs=$name debian_program=$name debian=$name conda="" wanted="NATS 2.9 or later" ;;
 promtool)
     programs=promtool debian_program=promtool debian=prometheus conda=prometheus wanted="promtool, from Prometheus" ;;
 prometheus)
     programs=prometheus debian_program=prometheus debian=prometheus conda=prometheus wanted=Prometheus ;;
+victoria-metrics)
+    programs=$name debian_program=$name debian=$name conda="" wanted=VictoriaMetrics ;;
 prometheus-redis-exporter)
     programs="$name redis_exporter" debian_program=$name debian=$name conda="" wanted=redis_exporter ;;
 helm)
     programs=helm debian="" conda=kubernetes-helm wanted="Helm 3 or later" ask_version=version ;;
 kube-apiserver)
     programs=kube-apiserver debian="" conda=kubernetes-server wanted="kube-apiserver, from Kubernetes" ;;
+go)
+    programs=go debian="" conda="go-nocgo>=1.22" wanted="Go 1.22 or later" ask_version=version ;;
+javac)
+    programs=javac debian="" conda="openjdk=17" wanted="the JDK of Java 17" ;;
+java)
+    programs=java debian="" conda="openjdk=25" wanted="Java 21 or later" ;;
 node)
     programs=node debian="" conda=nodejs wanted="Node.js 20 or later, with npm" ;;
 python)
@@ -38,6 +48,9 @@ esac
 works() {
     version=$("$1" $ask_version 2>/dev/null) || return 1
     case $version in *" v="[1-6].* | v[0-9].* | v1[0-9].*) return 1 ;; esac
+    [ "$name" != go ] || case $version in *" go1."1[0-9][.\ ]* | *" go1."2[01][.\ ]*) return 1 ;; esac
+    [ "$name" != javac ] || case $version in "javac 17"*) ;; *) return 1 ;; esac
+    [ "$name" != java ] || echo "$version" | grep -Eq '^[a-z]+ (2[1-9]|[3-9][0-9])' || return 1
     # The releases that the launcher accepts: LEAST_PATCH in deploy/etcd/program.py.
     [ "$name" != etcd ] || echo "$version" |
         grep -Eq '^etcd Version: 3\.(4\.(2[2-9]|[3-9][0-9])|5\.([6-9]|[1-9][0-9])|[67]\.)' || return 1
@@ -62,7 +75,7 @@ from_debian() {
         { apt-get "$@" update && apt-get "$@" download $debian; }; }) || return 1
     for package in "$root"/apt/*.deb; do dpkg-deb -x "$package" "$root" || return 1; done
     rm -rf "$root/apt"
-    mv "$root/usr/bin/$debian_program" "$root/$name"
+    mv "$root"/usr/*bin/"$debian_program" "$root/$name"
     set -- "$root"/usr/lib/*-linux-*
     if [ -d "$1" ]; then
         printf '#!/bin/sh\nLD_LIBRARY_PATH="%s" exec "%s" "$@"\n' "$1" "$root/$name" >"$name" && chmod +x "$name"

@@ -17,6 +17,8 @@ from switchback.deploy import ports
 from switchback.deploy.install import Install
 from switchback.server.placement.workers import CORES_VARIABLE
 
+pytest_plugins = ["tests.pauses", "tests.phases"]
+
 # By default an example that takes 200 ms fails, and on a busy machine any example can.
 settings.register_profile("untimed", settings(), deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("untimed")
@@ -24,9 +26,15 @@ settings.load_profile("untimed")
 os.environ.setdefault(CORES_VARIABLE, "2")
 LONGEST = (
     "tests/scenarios/test_scenarios.py",
+    "tests/agent/series/test_central_example.py",
+    "tests/agent/kubernetes/test_example.py",
     "tests/simulation/test_long_storms.py::test_the_simulation_finds_a_missing_bound",
     "tests/simulation/test_planted_bugs.py::test_the_checker_finds[promise 2",
     "tests/scenarios/test_promise_check.py",
+    "tests/analysis/test_power.py::test_a_plan_has_at_most",
+    "tests/halting/test_culprit.py::test_only_the_culprit",
+    "tests/halting/test_near_a_limit.py::test_errors_that_hover",
+    "tests/halting/test_a_hundred_experiments.py",
 )
 
 
@@ -42,8 +50,9 @@ def pytest_collection_finish() -> None:
     gc.freeze()
 
 
+@pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
-    """Start the longest tests first. Each worker begins with one slice of this list."""
+    """Start the longest tests of this phase first. Each worker begins with one slice of this list."""
     longest = [item for item in items if item.nodeid.startswith(LONGEST)]
     workers = getattr(config, "workerinput", {}).get("workercount", 1)
     places = sorted(len(items) * (number % workers) // workers for number in range(len(longest)))

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[1]
-FOLDERS = "benchmarks", "charts", "docs", "examples", "journal", "sdk", "src", "verification"
+FOLDERS = "benchmarks", "charts", "clients", "docs", "examples", "journal", "sdk", "src", "verification"
 PAGES = sorted(
     page
     for page in [*ROOT.glob("*.md"), *(page for name in FOLDERS for page in (ROOT / name).rglob("*.md"))]

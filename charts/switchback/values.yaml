@@ -31,6 +31,13 @@ servers:
 #   cache-02:         # measures with the pods' own metrics, scraped or sent over OTLP
 #     args: [--cluster, cache-02, --valkey-cluster, "valkey://valkey.cache-02.svc:6379",
 #            --discover, "http://discovery.monitoring.svc/targets", --otlp, "[::]:4318"]
+#   fares:            # drives a Kubernetes object, and gets a service account with rights to just that
+#     args: [--cluster, shop-01, --setting, cpu=target.cpu]
+#     kubernetes:
+#       object: hpa/fares                # or deployment/NAME, statefulset/NAME or configmap/NAME
+#       namespace: shop                  # by default, the release's
+#       workloads: [deployment/fares]    # those that read the ConfigMap, or what the HPA scales (by default, the Deployment of its name)
+#       maxPods: 100                     # of a StatefulSet: a broken pod may be deleted if its number is lower
 agents: {}
 
 agentDefaults:
@@ -44,3 +51,17 @@ agentDefaults:
     requests: {cpu: 200m, memory: 256Mi}
   nodeSelector: {}
   tolerations: []
+
+# For Go services, and Python ones that choose it. docs/relay.md also has it as a sidecar.
+relay:
+  onEachNode: false
+  hostPath: /var/lib/switchback-relay
+  # It holds a grant for these before their first process starts. It serves any other cluster too.
+  clusters: []
+  spoolMiB: 512
+  # Give it a higher priority than the apps, so that a node which shuts down stops it last.
+  priorityClassName: ""
+  resources:
+    requests: {cpu: 50m, memory: 128Mi}
+  nodeSelector: {}
+  tolerations: [{operator: Exists}]

@@ -32,14 +32,14 @@ def program(*names: str) -> str:
     return found or sys.exit(f"This needs {names[0]}. `make valkey-example` gets it.")
 
 
-async def until(condition) -> None:
+async def until(condition, failure: str = "A Valkey cluster did not form") -> None:
     deadline_s = time.monotonic() + 90
     while time.monotonic() < deadline_s:
         with contextlib.suppress(redis.RedisError):
             if condition():
                 return
         await asyncio.sleep(0.1)
-    sys.exit("A Valkey cluster did not form within 90 s.")
+    sys.exit(f"{failure} within 90 s.")
 
 
 class Processes(contextlib.ExitStack):

@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 import aiohttp
 import numpy as np
-from deployment import REGIONS, Deployment, Processes, limit_memory, program
+from deployment import REGIONS, Deployment, Processes, limit_memory, program, until
 
 BIN = Path(sys.executable).parent
 ROUTES_A_SEARCH = 40
@@ -135,8 +135,7 @@ async def experiment(processes: Processes, size: Size, seed: int) -> dict[str, d
             for copy in copies:
                 copy.crash_a_primary()
         after = [await copy.totals(session) for copy in fixed]
-    if not all(copy.has_failed_over() for copy in copies):
-        sys.exit("A replica did not take over.")
+    await until(lambda: all(copy.has_failed_over() for copy in copies), "A replica did not take over")
     return {name: means(new - old) for name, new, old in zip(("lru", "lfu"), after, before, strict=True)}
 
 

@@ -11,6 +11,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The agent vouched from the server that its address had left](agent-vouches-from-the-server-that-an-address-left.md)
 - [Two live agents with one name vouched for each other's caches](agents-of-one-name.md)
 - [An agent's write was taken for a rollback by hand](agents-write-taken-for-a-rollback.md)
+- [All servers came back from older disks in silence](all-servers-rolled-back.md)
 - [A large analysis could kill the reader](analysis-outgrows-memory.md)
 - [analyze shipped a rollout, and runs without twelve hours on treatment](analyze-shipped-a-rollout.md)
 - [Asking for a wrong name counted as applying every experiment](any-ask-applied-everything.md)
@@ -33,6 +34,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A busy cache passes for paused, so the helpers that it kills are deaths (open)](busy-cache-passes-for-paused.md)
 - [A driver of other settings excused a named cache that was killed](bystander-excuses-a-killed-driver.md)
 - [A cache that was cut off before its first report excluded nothing](cache-cut-off-as-it-registers.md)
+- [A cache that was measured by its hits could never ship](cache-with-hits-could-not-ship.md)
 - [Two kinds of cache served control, and their cluster's rows counted as treatment](caches-that-never-vouched.md)
 - [One canary vouches for its cluster](canary-vouches-for-its-cluster.md)
 - [A change that is undone between two `--read`s goes unseen](change-undone-between-two-reads.md)
@@ -224,6 +226,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Credentials within the limits crashed the workers for good](many-credentials-kill-the-workers.md)
 - [`mark --gone` shut out a healthy node](mark-gone-shuts-out-a-healthy-node.md)
 - [A mark had a healthy agent named missing](mark-names-a-healthy-agent.md)
+- [The mean of an exporter's gauge was its sum](mean-of-a-gauge-was-a-sum.md)
 - [A term of a sum that no process has read as 0](missing-term-of-a-sum-reads-zero.md)
 - [`total_errors` was counted as `errors`](namesake-counted-for-an-idle-metric.md)
 - [Another experiment's block edge drops a client's death (open)](neighbour-drops-a-client-s-death.md)
@@ -412,12 +415,14 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The time on treatment is assumed (open)](time-on-treatment-is-assumed.md)
 - [analyze counted a spreadsheet's total as a cluster](total-counted-as-a-cluster.md)
 - [A run that ended with a node frozen on treatment gave no warning](treatment-after-a-planned-end.md)
+- [A treatment deleted keys for good](treatment-deletes-keys.md)
 - [Two deployments under one name retired each other's servers](two-deployments-one-name.md)
 - [Two instruments with one name were counted as one](two-instruments-with-one-name.md)
 - [Open: some crashes do not show in existing metrics](uncaught-exception-is-a-goodbye.md)
 - [A node that had stopped counting its requests sealed zeros](uncounted-requests-sealed-as-zero.md)
 - [An edit that was undone before it took effect broke results for good](undone-edit-broke-results.md)
 - [An edit of a guardrail's unit turned `harmful` into "Ship it"](unit-edit-cleared-harm.md)
+- [A treatment that failed 30% of requests shipped](unlisted-errors-ship.md)
 - [One named client makes all unnamed ones pass for watched](unnamed-clients-pass-for-watched.md)
 - [Two caches' drivers with no names counted as one](unnamed-drivers-count-as-one.md)
 - [An unreadable experiment's rows were acknowledged and discarded](unreadable-experiment-drops-rows.md)
@@ -453,3 +458,4 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Workers never flipped again once their parent had run another program](workers-outlive-their-parent-s-exec.md)
 - [Two workers that started in one microsecond passed for one](workers-start-in-one-microsecond.md)
 - [Nodes that were a minute old hid the loss of half of traffic](young-nodes-hid-a-hang.md)
+- [A Granian worker that never stopped](granian-lost-sigterm.md)

@@ -13,6 +13,14 @@ A seal takes about 180 bytes, and 260 more for each metric. The analysis needs 5
 Before a large analysis, the reader sets that need against the memory that its machine and its container have free. If it does not fit, that read fails and
 says how much is needed, the client tries the other servers, and the reader lives on. Histograms are not in the estimate, since they grow only with the pairs.
 
+`benchmarks/large_analysis.py` analyzes 4 million seals of one metric. Single runs on a busy machine gave these CPU times. The goal is 1 GB and 30 s.
+
+| Each row adds to the last | Merge | Analysis | Peak |
+|---|---|---|---|
+| Before | 14.6 s | 14.7 s | 4.03 GB |
+| Fields that are zero throughout are never written | 3.0 s | 16.0 s | 3.33 GB, or 6.2 with `settles_within` |
+| No copies where no block is left out | 3.8 s | 13.4 s | 3.12 GB |
+
 ## What is still open
 
 Such an experiment has no verdict until one server has the memory. Three ways to bound it were weighed, and none was built:

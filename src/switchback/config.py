@@ -4,7 +4,7 @@ import hashlib
 import os
 import re
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import lru_cache
 from pathlib import Path
 
@@ -27,12 +27,17 @@ class ClientConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     api: tuple[str, ...]
     """`https://host:port` of each server's HTTP API."""
     authority: str
-    """The certificate, as PEM, that signed the servers' certificates. Also see `install_key`."""
+    """The certificate, as PEM, that signed the servers' certificates. Also see `with_notes`."""
     node_token: str = ""
     reader_token: str = ""
     admin_token: str = ""
     halt_token: str | msgspec.UnsetType = msgspec.UNSET
     """Left out unless it is set, since older releases refuse a file that has it."""
+
+    @property
+    def regions_by_address(self) -> dict[str, str]:
+        """Empty unless there are several regions."""
+        return dict(re.findall(r"^\s*Server: (\S+) in (\S+)", self.authority, re.MULTILINE))
 
     def tls(self) -> ssl.SSLContext:
         """Connect with this context and `server_hostname=TLS_NAME`."""
@@ -67,8 +72,12 @@ def install_key(authority: str) -> str:
     return named[1] if named else hashlib.sha256("".join(authority.split()).encode()).hexdigest()[:16]
 
 
-def with_install_key(authority: str, key: str) -> str:
-    return authority if key in ("", install_key(authority)) else f"Install: {key}\n{authority}"
+def with_notes(authority: str, key: str, regions: Mapping[str, str]) -> str:
+    """Each address's region goes before the certificates too, since 0.7.0 refuses a file with a new key."""
+    key = key or install_key(authority)
+    if len(set(regions.values())) > 1:
+        authority = "".join(f"Server: {address} in {its}\n" for address, its in regions.items()) + authority
+    return authority if key == install_key(authority) else f"Install: {key}\n{authority}"
 
 
 @lru_cache(maxsize=8)

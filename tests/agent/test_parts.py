@@ -6,8 +6,10 @@ import math
 import sqlite3
 import sys
 import threading
+from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from switchback.agent.apps.measurements import MAX_MEASUREMENTS, Sorted, parse, sort_out, to_rows
 from switchback.agent.apps.receipts import Call, Receipts
@@ -15,15 +17,18 @@ from switchback.agent.apps.signed_stamps import SignedStamps, Signer
 from switchback.agent.targets.command import Command
 from switchback.agent.targets.observer import IN_FLIGHT_US, MAX_WAITING_LOOKUPS, Look, Observer
 from switchback.agent.targets.target import Change, Reading, TargetError, Usage
-from switchback.analysis.checks.data_loss import DILUTION
-from switchback.analysis.measure import TOLERANCE
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.results import results
 from switchback.errors import InputError
+from switchback.ledger.seal import CACHE_UNCONFIRMED, Doubt, Explained
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import Choice, Decision
+from switchback.schedule.versions import History
 from switchback.timing import CALLS_KEPT_US
 from switchback.wire.stamp import Arm, Stamp, Status
+from tests.analysis.worlds import experiment, seals
 
 S = 1_000_000
 NOW = 1_800_000_000 * S
@@ -66,11 +71,28 @@ def test_only_spans_between_two_like_readings_are_vouched_for(readings, spans):
     assert found == [(first * S + 10 + IN_FLIGHT_US, last * S) for first, last in spans]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each burst costs the time between readings")
-def test_an_operator_that_sends_several_calls_every_ten_seconds_leaves_enough_for_a_verdict():
-    vouches = witnessed(*(GOOD._replace(revision=second // 10) for second in range(101))).report.vouches
-    excluded = 1 - sum(each.to_us - each.from_us for each in vouches) / (100 * S)
-    assert DILUTION * 2 * excluded <= TOLERANCE  # It may have been off its arm in either block of a pair.
+@pytest.mark.parametrize(("then", "verdict"), [((), "better"), ((None,) * 5, "withheld")], ids=["up", "down"])
+def test_an_operator_that_sends_several_calls_every_ten_seconds_leaves_enough_for_a_verdict(then, verdict):
+    """It does not excuse a server that is down after each burst."""
+    readings = [
+        (GOOD._replace(revision=turn), *then, *[GOOD._replace(revision=turn)] * 9) for turn in range(360)
+    ]
+    report, plan = witnessed(*(each for turn in readings for each in turn)).report, experiment(1, 40)
+    causes = [each for each in report.causes if each.cause == "other_write"]
+    gaps = [(first.to_us, second.from_us) for first, second in pairwise(report.vouches)]
+
+    def doubted(seal):
+        at_us = seal.plan.start_us + seal.plan.washout_us
+        return replace(
+            seal,
+            excluded={CACHE_UNCONFIRMED: tuple(count // 9 for count in seal.confirmed)},
+            doubts=tuple(Doubt("c", at_us + from_us, at_us + to_us) for from_us, to_us in gaps),
+            causes=tuple(Explained("c", at_us + e.from_us, at_us + e.to_us, e.cause) for e in causes),
+        )
+
+    found = results(Panel.of(map(doubted, seals(plan))), History.begin(plan))
+    assert found.verdict == verdict, found.reasons
+    assert any("did not change the setting" in each for each in found.reasons) == (verdict == "better")
 
 
 def test_an_idle_replica_is_waited_for_until_it_is_on_its_arm():
@@ -89,6 +111,17 @@ def counted(hits, misses, epoch=0, **changes):
 def test_the_mean_of_the_hits_is_the_hit_rate_however_uneven_the_load():
     (rows,) = witnessed(counted(50, 50), counted(950, 140), counted(950, 150), counted(0, 0)).rows
     assert (rows.stamps, len(rows.times_us), sum(rows.columns["hit"])) == ((STAMP,), 1000, 900)
+
+
+def test_lookups_amid_another_s_writes_are_left_to_the_missing_vouch():
+    seen = witnessed(counted(0, 0), counted(0, 0), *[counted(7, 3, revision=2)] * 2)
+    (rows,), (before, after) = seen.rows, seen.report.vouches
+    assert rows.stamps == (STAMP,) and all(before.to_us < each < after.from_us for each in rows.times_us)
+
+
+def test_an_operator_s_writes_do_not_excuse_a_pause_in_which_the_agent_may_have_missed_a_flip():
+    seen = witnessed(counted(0, 0), counted(0, 0), 3600, counted(7, 3, revision=720))
+    assert not seen.report.causes and seen.rows[0].stamps[0].status is not Status.CONFIRMED
 
 
 def test_lookups_start_from_zero_after_a_reset_even_if_they_have_passed_the_old_counts():
@@ -202,12 +235,12 @@ def test_a_bad_call_is_explained(measurements, words):
 def test_a_receipt_stands_only_if_its_batch_is_in_the_spool(tmp_path, got_to, boot, retry):
     (path := tmp_path / "spool").mkdir()
     spool = Spool(DiskFolder(path), Origin("0" * 32, "n", "app", "1", 0, 0))
-    spool.cut_rows([], 0, True)
+    spool.log(spool.batches_of([], 0, True))
     receipts = Receipts(tmp_path / "receipts", "1")
     calls = [Call("a", b"1"), Call("a", b"1"), Call("a", b"2")]
     assert [each.outcome for each in receipts.claim(calls, path, 1, NOW)] == ["new", "duplicate", "conflict"]
     if got_to != "claim":
-        spool.cut_rows(to_rows(sort({}).table), 0, True)
+        spool.log(spool.batches_of(to_rows(sort({}).table), 0, True))
     if got_to == "settle":
         receipts.settle()
     heir = Receipts(tmp_path / "receipts", boot)

@@ -11,8 +11,9 @@ import pytest
 
 from switchback.agent.targets.command import Command
 from switchback.agent.targets.target import Change, TargetError
+from switchback.cli import plan
 from switchback.config import load_config
-from tests.agent.rig import Agent, call
+from tests.agent.rig import Agent, call, pool_agent
 from tests.agent.test_halt_reach import POOLS, kill_with_its_watchdog
 from tests.observe.asking import Api
 from tests.waiting import alive, until
@@ -161,3 +162,59 @@ def test_converges_within_is_refused_where_it_means_nothing(cli):
         "agent", "--cluster", "a", "--valkey", "valkey://127.0.0.1:1", "--converges-within", "1m", check=False
     )
     assert refused.returncode == 1 and "needs --apply" in refused.stderr
+
+
+def test_the_check_fits_the_washout_to_a_target_that_is_declared_slow(rig):
+    def check(cluster, lengths):
+        (file := rig.folder / "e.toml").write_text(
+            f'name = "e"\nclusters = ["{cluster}"]\nstart = 2099-01-01T00:00:00Z\nduration = "14d"\n'
+            f'seed = 1\nprimary = "x"\n{lengths}\n[arms]\n{POOLS}\n[metrics]\nx.better = "higher"\n'
+        )
+        result = rig.cli("create", "--check", "--caches", file, check=False)
+        return " ".join(result.stderr.split()) if result.returncode else "valid"
+
+    pool_agent(rig, "slow", "--converges-within", "10m")
+    pool_agent(rig, "quick")
+    short = 'block = "5m"\nwashout = "0"'
+    until(lambda: 'Write washout = "10m" and block = "15m"' in check("slow", short))
+    until(lambda: check("slow", 'washout = "10m"\nblock = "15m"') == check("quick", short) == "valid")
+    assert (plan._ask_agents(("quick",), []), plan._ask_agents(("quick", "slow"), [])) == (0, 600_000_000)
+
+
+@pytest.mark.parametrize(
+    ("options", "minutes"),
+    [
+        ("10m", (60, 30)),
+        ("42m", (75, 42)),
+        ("15m --block 20m", (20, 15)),
+        ("20m --block 20m", None),
+        ("10m --washout 5m", None),
+    ],
+)
+def test_a_plan_fits_the_washout(cli, tmp_path, options, minutes):
+    rows = (f"a,{block},100,{1000 + block * 7919 % 101}\n" for block in range(2000))
+    (file := tmp_path / "history.csv").write_text("".join(["cluster,block,count,sum\n", *rows]))
+    done = cli(
+        "plan", file, "--history-block=5m", "--json", "--converges-within", *options.split(), check=False
+    )
+    if minutes:
+        assert tuple(json.loads(done.stdout)[key] / 60e6 for key in ("block_us", "washout_us")) == minutes
+    else:
+        assert done.returncode == 1 and "A flip may take" in done.stderr
+
+
+def test_a_slow_command_is_applied_once_for_each_block_flip_or_not(rig):
+    (rig.folder / "pool.json").write_text('{"pool_size": 4}')
+    (applied := rig.folder / "applied").touch()
+    apply = "sh -c 'cat > new; mv new pool.json; echo $SWITCHBACK_RESTART >> applied'"
+    own = "--setting", "pool_size", "--converges-within", "1m", "--poll", "100ms"
+    Agent(rig, "--cluster", "a", "--apply", apply, "--read", "cat pool.json", *own)
+    rig.create(arms=POOLS, block="1s", clusters=("a",))
+    arms = rig.json("schedule", "e")["arms"]["a"]
+
+    def restarted_without_a_flip():
+        blocks = [int(each.removeprefix("e/")) for each in applied.read_text().split()]
+        assert len(blocks) == len(set(blocks))
+        return {arms[block] for block in blocks if 0 < block < len(arms) and arms[block] == arms[block - 1]}
+
+    until(lambda: restarted_without_a_flip() == {"C", "T"})

@@ -27,6 +27,8 @@ from switchback.service.renewing import RenewingTls
         ("--listen [::]:8016", "token in clear"),
         ("--otlp 0.0.0.0:4318", "token in clear"),
         ("--listen 8016 --monitor 0.0.0.0:8017", "token in clear"),
+        ("--prometheus http://store --monitor 0.0.0.0:8017", "token in clear"),
+        ("--prometheus http://store --monitor 0.0.0.0:8017 --no-tls", "SWITCHBACK_CONFIG is not set"),
         ("--listen [::]:8016 --key k", "needs --certificate"),
         ("--listen [::]:8016 --certificate absent", "Cannot use the certificate"),
         ("--listen [::]:8016 --no-tls", "SWITCHBACK_CONFIG is not set"),

@@ -85,6 +85,14 @@ def test_a_stamp_carries_only_what_was_asked_and_an_older_agent_can_read_it():
     assert msgspec.msgpack.decode(base64.urlsafe_b64decode(text)[8:-12], type=tuple[Stamp, ...]) == stamps
 
 
+def test_a_candidate_s_stamp_is_mixed_to_an_agent_that_knows_two_arms():
+    signer, stamps = Signer(b"k" * 32), (Stamp("a", 1, 2, Arm(3), Status.CONFIRMED),)
+    text = signer.sign(SignedStamps(stamps, 5, {"a"}, 7))
+    assert signer.check(text) == (stamps, 5, {"a"}, 7)
+    (old,) = msgspec.msgpack.decode(base64.urlsafe_b64decode(text)[8:-12], type=tuple[Stamp, ...])
+    assert (old.arm, old.status) == (Arm.CONTROL, Status.MIXED)
+
+
 @simulated
 async def test_one_retry_to_another_agent_is_no_death():
     own, other = await two_agents()

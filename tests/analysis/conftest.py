@@ -2,6 +2,14 @@ import gc
 
 import pytest
 
+from switchback.analysis.checks import rare_harm
+
+
+@pytest.fixture
+def no_wait(monkeypatch):
+    """The wait for rare harm would hide what the rest of the rule says at early looks."""
+    monkeypatch.setattr(rare_harm, "WAIT_US", 0)
+
 
 @pytest.fixture
 def no_collections():

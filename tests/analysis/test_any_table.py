@@ -8,11 +8,11 @@ import msgspec
 import numpy as np
 import pytest
 
-from switchback.analysis import pilot, planning
-from switchback.analysis.decision import analyze
-from switchback.analysis.infer_design import infer_design
-from switchback.analysis.quantiles import merge_blocks
-from switchback.analysis.table import NO_ARM, Schedule, Series, Table
+from switchback.analysis.estimates.quantiles import merge_blocks
+from switchback.analysis.inputs.infer_design import infer_design
+from switchback.analysis.inputs.table import NO_ARM, Schedule, Series, Table
+from switchback.analysis.plans import pilot, planning
+from switchback.analysis.verdicts.decision import analyze
 from switchback.errors import InputError
 from switchback.schedule.experiment import Metric
 from tests.analysis.worlds import HOUR_US, experiment

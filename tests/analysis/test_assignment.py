@@ -7,7 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from switchback.analysis.table import Schedule
+from switchback.analysis.inputs.table import Schedule
 from switchback.errors import InputError
 from switchback.schedule.assignment import Design, arms, default_hold_blocks
 

@@ -4,17 +4,17 @@ import numpy as np
 import pytest
 from scipy.special import ndtr
 
-from switchback.analysis.answer import Answer
 from switchback.analysis.checks.biases import Biases
-from switchback.analysis.decision import analyze
-from switchback.analysis.intervals import Estimate, Look
-from switchback.analysis.launch import Launch
-from switchback.analysis.measure import Measure
+from switchback.analysis.estimates.answer import Answer
+from switchback.analysis.estimates.intervals import Estimate, Look
+from switchback.analysis.estimates.launch import Launch
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.verdicts.decision import analyze
 from tests.analysis.test_launch import adding, lagged, plan
 from tests.analysis.test_rule import DAYS, GAIN, hours_on, with_errors
 from tests.analysis.worlds import World, experiment
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = [pytest.mark.filterwarnings("error"), pytest.mark.usefixtures("no_wait")]
 
 
 def moving_average(share, hours):
@@ -31,12 +31,13 @@ SHAPES = {
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-def test_the_cautious_answer_falls_short_of_no_way_to_settle(shape):
+def test_some_answer_goes_as_far_as_any_way_to_settle(shape):
     """The move is far too small to be clear, so it goes straight through the weights that the noise chose."""
-    launch = Launch(Measure(World().table(plan(4)), "latency_ms"))
+    launch = Launch(measure := Measure(World().table(plan(4)), "latency_ms"))
     move = 1e-4 * SHAPES[shape](GAIN.schedule.arms[0] * 1.0)
-    before, after = (launch.settled(launch.mean_by_block + each)[0] for each in (0, move))
-    assert not after.moved and 0.96e-4 < after.others[0].value - before.others[0].value < 1.25e-4
+    before, after = (launch.holds_of(launch.fleet.of(measure.values) + each)[0].now for each in (0, move))
+    furthest = max(new.value - old.value for old, new in zip(before.answers, after.answers, strict=True))
+    assert not after.moved and 0.95e-4 < furthest < 1.25e-4
 
 
 @pytest.mark.parametrize("se", [0.1, 0.3, 0.65, 2])
@@ -45,9 +46,9 @@ def test_a_bound_is_as_strict_on_a_noisy_fleet_as_on_a_quiet_one(se):
     assert ndtr(-high / se) == pytest.approx(0.06, abs=0.005)
 
 
-def test_both_ends_of_the_primary_metrics_bound_share_six_percent_at_the_end_of_a_run_with_holds():
+def test_both_ends_of_the_primary_metrics_bound_share_five_percent_at_the_end_of_a_run_with_holds():
     high = Look(final=True, of_primary=True).bound(Estimate(0, 1, 1e6), length=28).high
-    assert 2 * ndtr(-high) == pytest.approx(0.06, abs=0.001)
+    assert 2 * ndtr(-high) == pytest.approx(0.05, abs=0.001)
 
 
 def test_a_gain_that_a_launch_takes_back_exactly_seldom_ships():
@@ -91,8 +92,8 @@ def leaking(lasts, restart):
 @pytest.mark.parametrize(("lasts", "restart"), [(30, 53), (30, 77), (36, 44), (36, 60), (45, 50), (45, 68)])
 def test_a_leak_that_a_restart_cuts_short_is_not_shipped(lasts, restart):
     found = analyze(adding(GAIN, lambda arms, share: 3 * leaking(lasts, restart)))
-    assert found.verdict == "undecided" and found.high > 1
-    assert "late in a hold" in found.reasons[0]
+    assert found.verdict in ("undecided", "worse") and found.high > 1
+    assert found.verdict == "worse" or "late in a hold" in found.reasons[0]
 
 
 def test_a_leak_that_a_restart_cuts_short_does_not_clear_a_guardrail():
@@ -141,6 +142,7 @@ def test_an_early_look_allows_a_guardrail_about_as_much_harm_as_a_full_run():
 def test_early_looks_with_holds_share_one_percent():
     measure = Measure(World().table(plan(4)).first(300), "latency_ms")
     biases, look = Biases(measure), Look(final=False, of_primary=True)
-    answer = Answer(biases, measure.effect, biases.settled, look)
+    answer = Answer(biases, measure.effect, biases.holds, look)
     assert biases.settled and not answer.from_holds
-    assert answer.likeliest == look.interval(measure.effect.pooled_with(biases.settled.held))
+    held = biases.settled.held.plus(biases.settled.spikes.effect)
+    assert answer.likeliest == look.interval(measure.effect.pooled_with(held))

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.by_label import breakdown
+from switchback.analysis.estimates.by_label import breakdown
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.table import Series
 from switchback.analysis.label_results import breakdowns
-from switchback.analysis.panel import Panel
 from switchback.analysis.results import results, set_aside_pairs
-from switchback.analysis.table import Series
 from switchback.errors import InputError
 from switchback.schedule.experiment import Metric
 from switchback.schedule.files import parse_experiment

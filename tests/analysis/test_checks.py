@@ -5,10 +5,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.halting.losses import calls_for_halt
+from switchback.analysis.inputs.table import Table
 from switchback.analysis.report import Results
-from switchback.analysis.table import Table
+from switchback.analysis.verdicts.decision import analyze
+from switchback.analysis.verdicts.losses import calls_for_halt
 from tests.analysis.test_estimate import with_values
 from tests.analysis.worlds import World, experiment, keeping
 
@@ -143,3 +143,13 @@ def test_one_outage_that_takes_half_of_the_fleet_in_a_hold_is_one_event() -> Non
     lost[:, block] = table.schedule.arms[:, block] == 1
     found = analyze(keeping(table, 1 - lost))
     assert "loss" not in failed(found) and found.verdict == "better"
+
+
+def test_a_clear_effect_in_a_short_run_outlasts_the_false_alarms_of_the_checks_for_carry_over() -> None:
+    brief = {"block_us": 6 * 10**6, "washout_us": 3 * 10**6, "coin": "staged", "hold_us": 0}
+    world = World(effect=-3, memory=0)
+    found = [analyze(world.table(experiment(2, 10, seed, **brief))) for seed in range(300)]
+    # The check of traffic is wrong in one run of 200, and with no histograms it can excuse nothing.
+    assert [failed(each) for each in found if each.verdict != "better"] in ([], [{"traffic"}])
+    alarmed = [each for each in found if "could be chance" in " ".join(each.reasons)]
+    assert alarmed and all(each.low < -3 < each.high for each in alarmed)

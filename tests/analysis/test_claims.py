@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.amounts import amount
-from switchback.analysis.planning import Question, plan
+from switchback.analysis.plans.planning import Question, plan
+from switchback.analysis.verdicts.amounts import amount
 from switchback.schedule.changes import halt
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History, Suspension, Trip

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.analysis.checks.stays import stays, unsurvived
-from switchback.analysis.decision import analyze
 from switchback.analysis.results import read_run
+from switchback.analysis.verdicts.decision import analyze
 from switchback.ledger.seal import Death, Deaths, Explained, Missing, Requests
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
@@ -55,7 +55,8 @@ def test_a_death_at_the_flip_counts_against_it_though_its_last_sign_of_life_came
 def test_a_death_that_also_lost_rows_counts_once(node, deaths):
     sealed = seals(SHORT)
     span = Missing("a" * 32, node, sealed[4].plan.start_us + SECOND_US, sealed[4].plan.end_us, "lost")
-    sealed[4] = replace(dying(sealed[4]), missing=(span,))
+    roster = tuple(replace(m, node=node) if m.stream == span.stream else m for m in sealed[4].roster)
+    sealed[4] = replace(dying(sealed[4]), missing=(span,), roster=roster)
     assert read_run(panel_of(sealed), History.begin(SHORT))[0].deaths[0].sum() == deaths
 
 
@@ -221,8 +222,8 @@ def lulls_in_control(*lengths):
 @pytest.mark.parametrize("sign", [{"counts": False}, {"unrecorded": 1}], ids=["uncounted", "stray-errors"])
 @pytest.mark.parametrize(
     ("lengths", "ships"),
-    [((10, 6, 4), True), ((9, 9, 9), False), ((20, 2, 2), False), ((20,), False)],
-    ids=["as-long", "shorter", "an-incident-and-dips", "an-incident"],
+    [((10, 6, 4), True), ((9, 9, 9), True), ((2, 2, 2), False), ((20, 2, 2), False), ((20,), False)],
+    ids=["as-long", "nearly-as-long", "far-shorter", "an-incident-and-dips", "an-incident"],
 )
 def test_a_lull_in_a_hold_is_idle_if_control_has_the_like(lengths, ships, sign):
     expected = SHIPPED if ships else ("withheld", {"silent_holds"})
@@ -255,13 +256,18 @@ def test_a_cluster_that_serves_nothing_more_once_a_hold_is_long_has_not_come_thr
     [
         np.where(HOURS >= 312, 0.7, 1),
         np.where(HOURS >= 288, 0.6, np.random.default_rng(1).lognormal(0, 0.15, 14).repeat(24)),
-        np.where((np.random.default_rng(1).random(84) < 0.2).repeat(4) | (LULL < 1), 0, 1),
     ],
-    ids=["holiday", "daily-steps", "idles-at-random"],
+    ids=["holiday", "daily-steps"],
 )
 def test_uneven_traffic_withholds_only_a_run_whose_requests_are_not_counted(load):
     assert held(load) == SHIPPED
     assert held(load, counts=False) == ("withheld", {"silent_holds"})
+
+
+@pytest.mark.parametrize("counts", [True, False])
+def test_a_fleet_that_idles_at_random_may_do_so_late_in_a_hold(counts):
+    load = np.where((np.random.default_rng(1).random(84) < 0.2).repeat(4) | (LULL < 1), 0, 1)
+    assert held(load, counts=counts) == SHIPPED
 
 
 def test_one_node_that_does_not_count_its_requests_leaves_its_cluster_uncounted():

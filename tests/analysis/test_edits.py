@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.edits import could_flatter
+from switchback.analysis.verdicts.edits import could_flatter
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History, SetAside

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.intervals import Estimate
-from switchback.analysis.table import Series, Table
+from switchback.analysis.estimates.intervals import Estimate
+from switchback.analysis.inputs.table import Series, Table
+from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
 from tests.analysis.worlds import World, experiment, keeping
 

@@ -5,8 +5,8 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pytest
 
-from switchback.analysis import planning, rehearsal
-from switchback.analysis.panel import Panel
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.plans import planning, rehearsal
 from switchback.analysis.results import pilot
 from switchback.schedule.experiment import MINUTE_US, Metric
 from switchback.schedule.plan import KEPT, SLICES

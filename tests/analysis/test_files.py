@@ -14,9 +14,9 @@ import pyarrow.parquet
 import pytest
 from click.testing import CliRunner, Result
 
-from switchback.analysis import planning
-from switchback.analysis.decision import analyze
-from switchback.analysis.table import Table
+from switchback.analysis.inputs.table import Table
+from switchback.analysis.plans import planning
+from switchback.analysis.verdicts.decision import analyze
 from switchback.cli.main import main
 from switchback.wire.limits import NAME_PATTERN
 from tests.analysis.worlds import HOUR_US, World, experiment, keeping

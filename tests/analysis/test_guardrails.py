@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.guardrails import conclude
-from switchback.analysis.table import Series, Totals
+from switchback.analysis.inputs.table import Series, Totals
+from switchback.analysis.verdicts.decision import analyze
+from switchback.analysis.verdicts.guardrails import conclude
 from switchback.ledger.seal import Doubt, ExcludedSummary
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import KEPT, SLICES

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.panel import Panel
+from switchback.analysis.estimates.shapes import stays
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.table import Schedule
 from switchback.analysis.results import results
-from switchback.analysis.shapes import stays
-from switchback.analysis.table import Schedule
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History, SetAside
 from tests.analysis.test_launch import plan

@@ -3,10 +3,10 @@ from itertools import product
 import numpy as np
 import pytest
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.infer_design import infer_design
+from switchback.analysis.inputs.infer_design import infer_design
+from switchback.analysis.inputs.table import NO_ARM, Schedule, Series, Table
 from switchback.analysis.report import Results
-from switchback.analysis.table import NO_ARM, Schedule, Series, Table
+from switchback.analysis.verdicts.decision import analyze
 from switchback.errors import InputError
 from switchback.schedule.experiment import Metric
 from tests.analysis.worlds import experiment

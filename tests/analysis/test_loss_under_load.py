@@ -6,8 +6,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.table import Floats, Table
+from switchback.analysis.inputs.table import Floats, Table
+from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
 from tests.analysis.test_checks import withheld_for
 from tests.analysis.test_estimate import with_values

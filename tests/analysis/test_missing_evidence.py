@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.halting.halting_verdict import halting_verdict
+from switchback.analysis.verdicts.halting_verdict import halting_verdict
 from switchback.ledger.seal import Outlasting, OutlastingSummary
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES

@@ -2,19 +2,21 @@
 
 import dataclasses
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.neighbours import neighbours_in, overlapping
-from switchback.analysis.panel import Panel
+from switchback.analysis.inputs.neighbours import neighbours_in, overlapping
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.table import Schedule
 from switchback.analysis.results import results
-from switchback.analysis.table import Schedule
+from switchback.analysis.verdicts.decision import analyze
+from switchback.schedule.candidates import opened
 from switchback.schedule.versions import History, Suspension, Trip
 from tests.analysis.test_launch import adding, lagged, plan
 from tests.analysis.test_rule import hours_on
-from tests.analysis.worlds import HOUR_US, World, experiment, recorded
+from tests.analysis.worlds import HOUR_US, World, experiment, recorded, seals
 
 pytestmark = pytest.mark.filterwarnings("error")
 
@@ -208,3 +210,64 @@ def test_of_many_experiments_on_other_clusters_those_that_began_nearest_count():
     others = [replace(TWO_WEEKS, name=f"e{n}", weights={"db": 1}, start_us=n * HOUR_US) for n in range(30)]
     found = overlapping(History.begin(TWO_WEEKS), map(History.begin, others))
     assert [each.experiment for each in found] == others[:16]
+
+
+def test_each_candidate_of_a_screen_is_a_neighbour_on_the_arms_that_it_ran():
+    candidates = {"a": {"pool": 1}, "b": {"pool": 2}, "c": {"pool": 3}}
+    screen = opened(experiment(2, pairs=60, name="screen", candidates=candidates))
+    withdrawn = Suspension(
+        trip=Trip(metric="latency_ms", rule="twice_as_bad"),
+        from_us=4 * HOUR_US,
+        candidate="b",
+        witness="cache-00",
+        treated_us=0,
+        harmed_us=0,
+    )
+    found = treated_under(replace(History.begin(screen), suspensions=(withdrawn,)))
+    arms = np.array([list(screen.assignment()(cluster, 0, 12)) for cluster in screen.weights])
+    ran = [[0.75, 0.25] @ (arms == arm) for arm in (1, 2, 3)]
+    ran[1][4:] = 0
+    assert [each.treated.tolist() for each in found] == [each.tolist() for each in ran]
+
+
+@pytest.mark.parametrize("hidden", [["other"], ["idle", "other"]])
+def test_another_teams_experiment_is_allowed_for_and_never_named(hidden):
+    other, idle = named(4, TWO_WEEKS), replace(TWO_WEEKS, name="idle-secret")
+    warm = lagged(1.0 * Schedule.of(other.design).arms.repeat(36, axis=1), 3)[0, 27::36]
+
+    def draw(random, seal):
+        return {"latency_ms": random.normal(20 - 2 * warm[seal.plan.block], 2, (13, 50))}
+
+    names = [{"other": other.name, "idle": idle.name}[each] for each in hidden]
+    others = [History.begin(other), History.begin(idle)]
+    found = results(Panel.of(recorded(TWO_WEEKS, draw)), History.begin(TWO_WEEKS), others, names)
+    text = msgspec.json.encode(found).decode()
+    assert found.verdict == "withheld" and "cannot be told from that of" in found.headline
+    assert (other.name in text, idle.name in text) == (False, "idle" not in hidden)
+
+
+def test_in_a_fleet_that_runs_as_halves_a_neighbour_has_terms_for_each_half():
+    ours = plan(4, seed=2, coin="matched", layout=2)
+    half = {name: weight for name, weight in ours.weights.items() if name in ours.design.second_half}
+    whole = History.begin(replace(ours, name="other"))
+    first, second = neighbours_in(ours, range(ours.blocks), ours.weights, [whole])
+    theirs = dict(zip(ours.weights, Schedule.of(whole.experiment.design).arms, strict=True))
+    assert second.treated == pytest.approx(
+        np.average([*map(theirs.get, half)], 0, [*half.values()]), abs=1e-6
+    )
+    assert not np.allclose(first.treated, second.treated)
+
+
+@pytest.mark.parametrize("coin", ["staged", "matched", "mixed", "fleet", "independent"])
+@pytest.mark.parametrize("later_hours", [-3, 0, 5, 400])
+def test_a_run_of_any_age_has_results_beside_others(coin, later_hours):
+    ours = experiment(2, pairs=168, coin=coin, settles_within_us=None, layout=2)
+    near = replace(ours, name="near", start_us=later_hours * HOUR_US)
+    screen = opened(replace(near, name="screen", coin="staged", candidates={"a": {}, "b": {"pool": 2}}))
+    others = [*map(History.begin, (near, screen, replace(near, name="far", weights={"db": 1})))]
+    others.append(replace(others[0], halted_us=near.start_us))
+    sealed = seals(ours)
+    for blocks in (0, 1, 2, 4, 10, 12, 14, 36, 40):
+        panel = Panel.of(seal for seal in sealed if seal.plan.block < blocks)
+        found = results(panel, History.begin(ours), others)
+        assert found.verdict == "undecided" and found.pairs == blocks // 2

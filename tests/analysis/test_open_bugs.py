@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.panel import Panel
+from switchback.analysis.estimates.shapes import stays
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.table import Schedule
 from switchback.analysis.results import results
-from switchback.analysis.shapes import stays
-from switchback.analysis.table import Schedule
+from switchback.analysis.verdicts.decision import analyze
 from switchback.ledger.seal import Member
 from switchback.schedule.versions import History
 from tests.analysis.test_launch import adding, plan

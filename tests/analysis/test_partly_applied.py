@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.panel import Panel
+from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.results import results
 from switchback.schedule.versions import History
 from tests.analysis.worlds import experiment, seals

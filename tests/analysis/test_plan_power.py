@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from scipy.signal import lfilter
 
-from switchback.analysis import planning
-from switchback.analysis.decision import analyze
-from switchback.analysis.table import Schedule, Series, Table
+from switchback.analysis.inputs.table import Schedule, Series, Table
+from switchback.analysis.plans import planning
+from switchback.analysis.verdicts.decision import analyze
 from switchback.errors import InputError
 from switchback.schedule.experiment import Metric
 from tests.analysis.worlds import HOUR_US, experiment
@@ -38,7 +38,7 @@ def power(history_days, wander, idle):
 
 @pytest.mark.parametrize("days", [1, 3])
 def test_a_history_that_cannot_show_the_noise_of_holds_is_refused(days):
-    with pytest.raises(InputError, match=f"A history of {days}d cannot .* Plan from 4d or more"):
+    with pytest.raises(InputError, match=f"A history of {days}d cannot .* Plan from 3d8h or more"):
         power(history_days=days, wander=0.4, idle=0)
 
 

@@ -1,9 +1,9 @@
-"""Power that earlier releases had. Each test is expected to fail, and says why that was given up."""
+"""Power that earlier releases had. A test that is expected to fail says why that was given up."""
 
 import pytest
 
-from switchback.analysis import planning
-from switchback.analysis.decision import analyze
+from switchback.analysis.plans import planning
+from switchback.analysis.verdicts.decision import analyze
 from tests.analysis.test_bound import leaking
 from tests.analysis.test_launch import MISLEADING, adding, plan
 from tests.analysis.test_rule import GAIN
@@ -18,6 +18,7 @@ def history_of(seed, pairs=168):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="An early bound is strict until two rounds have ended."
 )
+@pytest.mark.usefixtures("no_wait")
 def test_a_clear_gain_ships_after_a_day():
     assert analyze(World(noise=0.1).table(plan()).first(36)).verdict == "better"
 
@@ -32,9 +33,6 @@ def test_matched_clusters_find_the_harm_behind_a_short_run_gain(world):
     assert analyze(adding(World().table(plan(coin="matched")), MISLEADING[world])).verdict == "worse"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A plan allows for mishaps, and these runs have none."
-)
 def test_a_plan_has_at_most_six_points_more_power_than_it_says():
     question = planning.Question(HOUR_US, HOUR_US // 2, 0.05, coin="matched", settles_within_us=0)
     verdicts = []

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from switchback.analysis.decision import analyze
+from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import KEPT, SLICES
 from switchback.schedule.versions import History

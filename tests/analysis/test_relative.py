@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.decision import analyze
 from switchback.analysis.report import Interval
+from switchback.analysis.verdicts.decision import analyze
 from tests.analysis.test_rule import GAIN, with_errors
 from tests.analysis.worlds import World, experiment
 

@@ -10,8 +10,8 @@ import pytest
 from blake3 import blake3
 from msgspec.structs import replace
 
-from switchback.analysis.panel import Panel
-from switchback.analysis.panel_parts import PartBuilder
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.panel_parts import PartBuilder
 from switchback.analysis.report import Results
 from switchback.analysis.results import pilot, results
 from switchback.errors import InputError

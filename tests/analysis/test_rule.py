@@ -7,17 +7,19 @@ import pytest
 from msgspec import structs
 from scipy.special import ndtr
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.quantiles import merge_blocks
-from switchback.analysis.spectrum import SeriesFit
-from switchback.analysis.table import Series
+from switchback.analysis.checks.stays import stays
+from switchback.analysis.estimates.quantiles import merge_blocks
+from switchback.analysis.estimates.spectrum import SeriesFit
+from switchback.analysis.inputs.table import Series
+from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History
+from switchback.wording import verdicts
 from tests.analysis.test_launch import adding, lagged, plan
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import HOUR_US, World, experiment, seals, summary
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = [pytest.mark.filterwarnings("error"), pytest.mark.usefixtures("no_wait")]
 GAIN = World(noise=0.1).table(plan(4))
 COUNTS = GAIN.series["latency_ms"].counts
 DAYS = range(36, 505, 36)
@@ -28,8 +30,8 @@ def hours_on(arms, a_hour):
     return (clock - np.maximum.accumulate(np.where(arms == 1, -1, clock), axis=1)) / a_hour
 
 
-def with_errors(factors, noise=0.02, **metric):
-    rates = 0.01 * factors * np.random.default_rng(1).lognormal(0, noise, COUNTS.shape[:2])
+def with_errors(factors, noise=0.02, seed=1, **metric):
+    rates = 0.01 * factors * np.random.default_rng(seed).lognormal(0, noise, COUNTS.shape[:2])
     errors = Series(COUNTS, COUNTS * rates[..., None], Metric("lower", **metric))
     return replace(GAIN, series=GAIN.series | {"error": errors})
 
@@ -37,7 +39,7 @@ def with_errors(factors, noise=0.02, **metric):
 @pytest.mark.parametrize("cost", [lambda hours: 3 * (hours > 40), lambda hours: 0.6 * hours / 24])
 def test_a_leak_that_takes_days_is_not_shipped_at_the_end(cost):
     table = adding(GAIN, lambda arms, share: cost(hours_on(arms, 36)))
-    assert analyze(table.first(90)).headline.endswith("That covers 12h on treatment.")
+    assert analyze(table.first(90)).headline.startswith("Keep it running. Treatment is better so far")
     found = analyze(table)
     assert (found.verdict, found.covers_us) == ("worse", 78 * HOUR_US)
 
@@ -78,10 +80,32 @@ def test_a_guardrail_must_rule_out_harm_beyond_its_stated_margin():
     assert (found.verdict, found.metrics[1].guard) == ("better", "safe")
 
 
+@pytest.mark.parametrize(("margin", "verdict"), [(None, "better"), (10, "no_difference")])
+def test_nothing_allows_a_launch_until_the_longest_hold_has_ended(margin, verdict):
+    metrics = {"latency_ms": Metric("lower", margin=margin)}
+    table = World(noise=0.1).table(structs.replace(plan(4), layout=2, metrics=metrics))
+    ended = (stays(table)[0].argmax() + 1) // 2
+    before, after = (analyze(table.first(pairs)) for pairs in (ended - 1, ended))
+    assert (before.verdict, after.verdict, before.only_so_far, after.only_so_far) == (
+        verdict,
+        verdict,
+        True,
+        False,
+    )
+    assert before.headline.startswith("Keep it running.") and "so far" not in after.headline
+    assert [verdicts.standing(r, r.metrics[0]).tone for r in (before, after)] == ["undecided", verdict]
+    assert verdicts.listed(verdict, before.headline).tone != "better"
+    assert verdicts.listed(verdict, after.headline).tone == verdict
+
+
 def test_with_no_margin_the_first_line_names_the_harm_that_is_left_open():
-    found = analyze(with_errors(1, noise=0.5))
-    assert (found.verdict, found.metrics[1].guard) == ("better", "bounded")
-    assert "A launch could still raise error by" in found.headline and "within" not in found.headline
+    """About one such guardrail in ten leans to late harm by chance, and leaves its run undecided."""
+    runs = [analyze(with_errors(1, noise=0.5, seed=seed)) for seed in range(1, 21)]
+    decided = [found for found in runs if found.verdict != "undecided"]
+    assert len(decided) >= 18
+    for found in decided:
+        assert (found.verdict, found.metrics[1].guard) == ("better", "bounded")
+        assert "A launch could still raise error by" in found.headline and "within" not in found.headline
     assert analyze(with_errors(1, noise=2.5)).verdict == "undecided"
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.panel import Panel
+from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.results import results
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
@@ -55,11 +55,6 @@ def test_the_zeros_after_a_late_rename_are_invalid():
 @pytest.mark.parametrize("blocks", [range(50), range(4, 50), range(58, 60)], ids=str)
 def test_a_counter_that_is_shown_only_once_it_has_counted_withholds_nothing(blocks):
     assert marked_in(blocks).verdict == "better"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A counter that is late to count looks alike.")
-def test_a_numerator_that_is_renamed_and_then_renamed_back_is_no_zero_in_between():
-    assert marked_in(range(1, 59)).verdict != "better"
 
 
 @pytest.mark.parametrize("lacks", [False, True])

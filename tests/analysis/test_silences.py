@@ -8,8 +8,9 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.table import Series
+from switchback.analysis.checks.stays import stays
+from switchback.analysis.inputs.table import Series
+from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History, SetAside
@@ -306,6 +307,7 @@ def test_a_cluster_that_often_idles_may_do_so_in_a_hold_but_not_for_days(left):
 def test_nights_that_sometimes_run_late_excuse_no_silent_day():
     nights = FIRST & (10 + (HOURS // 24 % 4 == 0) + (HOURS // 24 % 5 == 1) > HOURS % 24)
     assert "silent_holds" not in doubts(analyze(silent(nights)))
+    assert "silent_holds" in doubts(analyze(silent(nights | FIRST & (stay(1) > 58))))
     assert "silent_holds" in doubts(analyze(silent(nights | FIRST & (stay(1) > 40) & (stay(1) < 60))))
 
 
@@ -319,10 +321,38 @@ def test_uncounted_traffic_that_steps_from_day_to_day_withholds_nothing():
         assert "silent_holds" not in doubts(analyze(keeping(table, load[None])))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Its longest lull may fall late in a hold on treatment."
-)
 def test_an_uncounted_cluster_that_idles_at_random_withholds_nothing():
     for seed in range(10):
         idle = FIRST & (np.random.default_rng(seed).random(84) < 0.2).repeat(4)
         assert "silent_holds" not in doubts(analyze(silent(idle)))
+
+
+@pytest.mark.parametrize("hours_to_recover", [0, 3, 8, 20])
+def test_one_clusters_crash_is_no_accident_if_it_comes_back_only_under_control(hours_to_recover):
+    table = World(effect=-3).table(structs.replace(PLAN, layout=2))
+    flip = stays(table)[0].argmax() + 1
+    down = FIRST & (flip - 10 <= HOURS) & (flip + hours_to_recover > HOURS)
+    assert "silent_holds" in doubts(analyze(keeping(table, 1.0 - down)))
+
+
+def test_one_clusters_outage_is_no_accident_if_it_takes_most_of_the_longest_hold():
+    assert "silent_holds" in doubts(analyze(silent(FIRST & (stay(1) > 25) & (stay(1) <= 70))))
+
+
+@pytest.mark.parametrize("named", [False, True])
+@pytest.mark.parametrize("cluster", [0, 3])
+def test_one_clusters_crash_that_heals_within_the_longest_hold_withholds_the_verdict(cluster, named):
+    found = analyze(silent(np.roll(FIRST, cluster) & (stay(1) > 40) & (stay(1) < 60), named))
+    assert found.verdict == "withheld" and "silent_holds" in doubts(found)
+    assert "set it aside" in " ".join(found.next_steps)
+
+
+def test_one_death_at_each_flip_is_seen_beside_one_an_hour():
+    def verdict(seed, each_flip):
+        table = World(effect=-3).table(structs.replace(PLAN, seed=seed))
+        flips = np.diff(table.schedule.arms, prepend=0) > 0
+        deaths = np.random.default_rng(seed).poisson(1.0, flips.shape) + each_flip * flips
+        return analyze(replace(table, deaths=(deaths,) * 3)).verdict
+
+    assert {verdict(seed, 1.0) for seed in range(10)} == {"withheld"}
+    assert sum(verdict(seed, 0.0) == "better" for seed in range(10)) >= 9

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.decision import analyze
+from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History

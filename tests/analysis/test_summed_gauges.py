@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.panel import Panel
+from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.results import results
 from switchback.ledger.seal import Missing
 from switchback.schedule.experiment import Metric

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.panel import Panel
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.table import Schedule, Series, Table
 from switchback.analysis.results import results
-from switchback.analysis.table import Schedule, Series, Table
+from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History

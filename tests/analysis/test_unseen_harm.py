@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.ledger.seal import Death, Deaths
-from tests.analysis.test_counts import LULL, SHIPPED, STAY, dying, held, lulls_in_control, outcome
+from tests.analysis.test_counts import LULL, SHIPPED, STAY, held, lulls_in_control, outcome
 from tests.analysis.worlds import experiment, seals
 
 
@@ -45,15 +45,6 @@ def test_a_death_at_any_one_time_after_every_flip_does_not_ship_amid_churn(after
 @pytest.mark.parametrize(("after_s", "expected"), [(30, ("withheld", {"deaths"})), (None, SHIPPED)])
 def test_a_job_that_kills_by_the_clock_neither_hides_deaths_at_flips_nor_passes_for_them(after_s, expected):
     assert amid_churn(after_s, 0, 100, 12, hourly_s=[1]) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is half a standard error of the counts")
-def test_one_more_death_at_the_same_time_as_dozens_of_others_does_not_ship():
-    plan, random = experiment(1, 30, hold_us=0), np.random.default_rng(0)
-    sealed = seals(plan)
-    flips = np.diff([seal.plan.arm for seal in sealed], prepend=0) > 0
-    deaths = random.poisson(30, len(sealed)) + flips
-    assert outcome(map(dying, sealed, deaths.tolist()), plan)[0] != "better"
 
 
 @pytest.mark.parametrize(

@@ -138,9 +138,14 @@ def test_stragglers_that_could_not_change_the_answer_are_borne():
     assert with_stragglers(500, 1, metrics).verdict == "better"
 
 
+any_format = pytest.mark.parametrize("told", [True, False], ids=["format-5", "format-4"])
+"""In format 4, what hangs until control's end has the totals of treatment's own cold start."""
+
+
+@any_format
 @pytest.mark.parametrize(("arms", "verdict"), [((1,), "withheld"), ((0, 1), "better")])
 @pytest.mark.parametrize("ratio", [None, ("error", "one")])
-def test_requests_that_hang_until_a_flip_are_charged_to_the_arm_that_held_them(arms, verdict, ratio):
+def test_requests_that_hang_until_a_flip_are_charged_to_the_arm_that_held_them(arms, verdict, ratio, told):
     name = "rate" if ratio else "error"
     plan = experiment(
         1, 12, metrics={"latency_ms": Metric("lower"), name: Metric("lower", margin=0.001, ratio=ratio)}
@@ -159,12 +164,15 @@ def test_requests_that_hang_until_a_flip_are_charged_to_the_arm_that_held_them(a
                 "error": ExcludedSummary(counts, (stuck, *rest)),
                 "one": ExcludedSummary(counts, counts),
             }
+            began = outlasting(sealed[block - 1].plan.arm, stuck, dict.fromkeys(totals, stuck))
             excluded, stuck = {"mixed": (stuck, *rest), "applying": (300, *rest)}, 0
-            sealed[block] = replace(sealed[block], excluded=excluded, excluded_metrics=totals)
-    assert answer(sealed, History.begin(plan)).verdict == verdict
+            sealed[block] = replace(
+                sealed[block], excluded=excluded, excluded_metrics=totals, outlasting=began if told else None
+            )
+    assert answer(sealed, History.begin(plan)).verdict == (verdict if told else "withheld")
 
 
-def hanging(plan, arms, ends_in=0, ms=None, every=1):
+def hanging(plan, arms, ends_in=0, ms=None, every=1, told=False):
     """Treatment is faster. In `arms`, one request in 200 hangs until the flip, and ends in this slice."""
 
     def draw(random, seal):
@@ -180,6 +188,10 @@ def hanging(plan, arms, ends_in=0, ms=None, every=1):
             totals = {name: ExcludedSummary(ints(counts), ints(sums)) for name, sums in totals.items()}
             at, stay = block - (ends_in > 0), 0
             sealed[at] = replace(sealed[at], excluded={"mixed": ints(counts)}, excluded_metrics=totals)
+            if told:
+                sums = {name: each.slice_sums[0] for name, each in totals.items()}
+                began = outlasting(arm, int(counts[0]), sums)
+                sealed[at] = replace(sealed[at], outlasting=began)
     found = answer(sealed, History.begin(plan))
     return found.verdict, {c.name for row in found.metrics for c in row.checks if c.status == "failed"}
 
@@ -204,11 +216,13 @@ def test_hung_requests_that_end_in_their_own_guard_window_count_against_their_ar
     assert hanging(plan, arms, ends_in=SLICES - 1, ms=30) == outcome
 
 
+@any_format
 @pytest.mark.parametrize("ends_in", [0, SLICES - 1])
 @pytest.mark.parametrize(("arms", "outcome"), [((1,), WITHHELD), ((0, 1), SHIPPED), ((), SHIPPED)])
-def test_hung_requests_that_leave_the_mean_a_gain_count_against_a_quantile(arms, outcome, ends_in):
+def test_hung_requests_that_leave_the_mean_a_gain_count_against_a_quantile(arms, outcome, ends_in, told):
     plan = experiment(1, 24, metrics={"latency_ms": Metric("lower", (0.999,))})
-    assert hanging(plan, arms, ends_in, ms=200) == outcome
+    cannot_tell = arms and not (told or ends_in)
+    assert hanging(plan, arms, ends_in, ms=200, told=told) == (WITHHELD if cannot_tell else outcome)
 
 
 @pytest.mark.parametrize(("slow", "verdict"), [(10, "withheld"), (0, "better")])
@@ -237,10 +251,11 @@ def test_harm_that_shows_only_with_suspended_requests_is_not_cleared_by_a_wider_
 
 
 @pytest.mark.parametrize(("arms", "outcome"), [((1,), WITHHELD), ((0, 1), SHIPPED)])
-def test_requests_that_hang_only_in_holds_count_against_a_quantile(arms, outcome):
+@any_format
+def test_requests_that_hang_only_in_holds_count_against_a_quantile(arms, outcome, told):
     fields = {"coin": "staged", "hold_us": 24 * HOUR_US, "settles_within_us": 12 * HOUR_US}
     plan = experiment(1, 96, metrics={"latency_ms": Metric("lower", (0.999,))}, **fields)
-    assert hanging(plan, arms, ms=200, every=3) == outcome
+    assert hanging(plan, arms, ms=200, every=3, told=told) == (outcome if told else WITHHELD)
 
 
 def outlasting(arm, count, sums):
@@ -319,6 +334,11 @@ def test_an_arm_with_somewhat_more_requests_under_way_is_not_charged_a_cold_star
 def test_a_cold_start_that_is_mixed_itself_hides_no_hung_requests(old):
     found = after_cold_starts({}, 3000, 30, lambda arm, block: 100 * arm, True, told=True, old=old)
     assert found.verdict == "withheld"
+
+
+@any_format
+def test_a_cold_start_that_is_mixed_itself_hides_no_hung_requests_in_any_format(told):
+    assert after_cold_starts({}, 3000, 30, lambda arm, block: 100 * arm, True, told=told).verdict != "better"
 
 
 @pytest.mark.parametrize("later", [1, 2, 3])

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.shapes import stays
-from switchback.analysis.table import Schedule
+from switchback.analysis.estimates.shapes import stays
+from switchback.analysis.inputs.table import Schedule
+from switchback.analysis.verdicts.decision import analyze
 from switchback.ledger.seal import Deaths, Member, Requests
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History
@@ -101,8 +101,3 @@ def test_the_daily_cycle_hides_no_hangs_that_nobody_counts(hangs, expected, seed
     load = 1 + 0.5 * np.sin(np.arange(336) * np.pi / 12 + seed)
     found = analyze(keeping(table, load * (1 - hangs * table.schedule.arms)))
     assert (found.verdict, doubts(found)) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are within the traffic's noise")
-def test_a_few_hangs_that_nobody_counts_do_not_ship():
-    assert outcome(*with_traffic(0.02, 0.08, hangs=0.005))[0] != "better"

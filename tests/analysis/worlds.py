@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from msgspec import structs
 
-from switchback.analysis.table import Floats, Schedule, Series, Table
+from switchback.analysis.inputs.table import Floats, Schedule, Series, Table
 from switchback.ledger.seal import Deaths, Member, MetricSummary, Seal
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import Experiment, Metric

@@ -13,44 +13,23 @@ from switchback.backup.restore import restore
 from switchback.backup.target import Target
 from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
-from switchback.deploy.install import Install
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
 from switchback.log.chain import Head, decode_head, read_chapter
 from switchback.log.policy import Policy, RetentionPeriod
 from switchback.log.retention import RETENTION, policy_in
-from switchback.schedule.experiment import Experiment, Metric
 from switchback.segments.replicated.folder import FolderDisk
 from tests.backup.test_restore import CLUSTERS, sealed_everywhere, seals, traffic
-from tests.creating import created
+from tests.creating import started
 from tests.fleet.test_live import create
 from tests.waiting import until
 from verification.harness.wall_clock import WallClock
 
 
 @pytest.fixture
-def other(tmp_path):
-    install = Install(tmp_path / "other")
-    yield install
-    install.kill("s1")
-
-
-@pytest.fixture
 def sealed(one_server, tmp_path):
     with traffic(tmp_path / "spool"):
-        experiment = Experiment(
-            name="e",
-            weights=dict.fromkeys(CLUSTERS, 1.0),
-            start_us=0,
-            block_us=1_000_000,
-            washout_us=0,
-            blocks=2,
-            seed=1,
-            primary="hit",
-            metrics={"hit": Metric("higher")},
-            keep_raw_us=3_600_000_000,  # So its end is the end of a chapter.
-        )
-        experiment = created(experiment, 3_000_000)
+        started(CLUSTERS, "hit", blocks=2, keep_raw_us=3_600_000_000)  # So its end is the end of a chapter.
         sealed_everywhere("e", 1)
     return seals("e")
 

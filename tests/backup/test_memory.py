@@ -2,11 +2,12 @@
 
 import tracemalloc
 
-import pytest
-
-from switchback.backup.folder import BackupFolder
-from switchback.backup.segments import FolderSegments
+from switchback.api.backup import Snapshot
+from switchback.backup.folder import Backup, BackupFolder
+from switchback.backup.restore import _Checked
 from switchback.segments import pack as packs
+
+NO_LOGS = Snapshot(install="", restored_us=0, revision=1, at_us=0, entries={})
 
 
 async def test_it_does_not_grow_with_the_segments_of_logs_that_share_a_pack(tmp_path):
@@ -14,14 +15,13 @@ async def test_it_does_not_grow_with_the_segments_of_logs_that_share_a_pack(tmp_
     frames, refs = packs.encode(pack, 0, [b"step"] * 9000)
     with folder.locked(write=True):
         folder.write(pack, [(0, frames)])
-    segments = FolderSegments(folder)
-    await segments.note_good_frames({pack: len(frames)})
+    segments = _Checked(folder, Backup("", NO_LOGS, {pack: len(frames)}, [], False))
+    await segments.check()
     for log in range(3):
         await segments.fill(refs[log::3])
-        assert len(segments.frames[pack]) <= 2
+        assert segments.good[pack] == ((0, len(frames)),)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It keeps a list of spans for every pack.")
 async def test_it_does_not_grow_with_the_packs_of_a_bucket(tmp_path):
     async def kept_bytes(count):
         folder, sizes = BackupFolder(tmp_path / str(count)), {}
@@ -29,10 +29,10 @@ async def test_it_does_not_grow_with_the_packs_of_a_bucket(tmp_path):
             for pack in (f"raw-{number:032x}" for number in range(count)):
                 folder.write(pack, [(0, frames := packs.encode(pack, 0, [b"step"])[0])])
                 sizes[pack] = len(frames)
-        segments = FolderSegments(folder)
+        segments = _Checked(folder, Backup("", NO_LOGS, sizes, [], False))
         tracemalloc.start()
         try:
-            await segments.note_good_frames(sizes)
+            await segments.check()
             return tracemalloc.get_traced_memory()[0]
         finally:
             tracemalloc.stop()

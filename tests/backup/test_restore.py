@@ -18,7 +18,6 @@ from switchback.backup.restore import restore
 from switchback.backup.target import Target
 from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
-from switchback.deploy.install import Install
 from switchback.errors import InputError, UnavailableError
 from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
 from tests.fleet.test_live import create
@@ -136,13 +135,6 @@ def time_passes():
     """Through a whole pair of blocks."""
     for _ in range(30):
         yield time.sleep(0.1)
-
-
-@pytest.fixture
-def other(tmp_path):
-    install = Install(tmp_path / "other")
-    yield install
-    install.kill("s1")
 
 
 def test_damage_and_interruptions_change_nothing(one_server, other, cli, tmp_path, monkeypatch):

@@ -9,12 +9,12 @@ from switchback.backup.folder import BackupFolder
 from switchback.backup.restore import restore
 from switchback.errors import UnavailableError
 from switchback.segments import recent
-from tests.backup.test_restore import other, sealed_everywhere, seals, traffic
+from tests.backup.test_restore import sealed_everywhere, seals, traffic
 from tests.deploy.test_s3 import seaweed, shared_seaweed
 from tests.fleet.test_live import create
 from tests.waiting import until
 
-__all__ = ["other", "seaweed", "shared_seaweed"]
+__all__ = ["seaweed", "shared_seaweed"]
 
 
 def test_a_backup_needs_nothing_of_the_bucket_that_it_came_from(seaweed, install, other, cli, tmp_path):

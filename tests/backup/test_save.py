@@ -16,7 +16,7 @@ from switchback.backup.folder import BackupFolder
 from switchback.backup.restore import check
 from switchback.backup.room import without_expired
 from switchback.backup.save import save
-from switchback.backup.segments import FolderSegments
+from switchback.backup.segments import FolderSegments, Source
 from switchback.backup.snapshots import expiry_of, heads_of
 from switchback.clock import SECOND_US
 from switchback.errors import FormatError, InputError, UnavailableError
@@ -67,7 +67,7 @@ def moments():
 
 def back_up(folder, fetch, *snapshots):
     ask = iter([*snapshots, snapshots[-1]]).__next__
-    return save(folder, contextlib.nullcontext(fetch), ask, verify=False)
+    return save(folder, contextlib.nullcontext(Source(fetch)), ask, verify=False)
 
 
 async def replayed(folder, snapshot):
@@ -159,7 +159,9 @@ def test_an_emptied_install_cannot_replace_its_backup(moments, tmp_path):
 
 
 def verify(folder, moment, fetch=None):
-    return save(folder, contextlib.nullcontext(fetch or moment.fetch), lambda: moment.snapshot, verify=True)
+    return save(
+        folder, contextlib.nullcontext(Source(fetch or moment.fetch)), lambda: moment.snapshot, verify=True
+    )
 
 
 def oldest_segment(folder, moment):
@@ -210,7 +212,7 @@ def test_a_server_that_was_rolled_back_cannot_replace_its_backup(moments, tmp_pa
     before = back_up(folder, new.fetch, new.snapshot).backup
     caught_up = msgspec.structs.replace(old.snapshot, revision=10**6)
     with pytest.raises(InputError, match="left alone"):
-        save(folder, contextlib.nullcontext(old.fetch), lambda: caught_up, verify=verifying)
+        save(folder, contextlib.nullcontext(Source(old.fetch)), lambda: caught_up, verify=verifying)
     assert check(folder) == before
 
 
@@ -333,20 +335,20 @@ def test_of_an_expired_pack_only_what_a_restore_replays_is_kept(moments, tmp_pat
 
 
 def test_the_folder_holds_room_for_the_manifest_that_frees_it(moments, tmp_path, monkeypatch):
-    folder, (_, old, new, _), write = BackupFolder(tmp_path), moments, folders.write_secret
+    folder, (_, old, new, _), write = BackupFolder(tmp_path), moments, BackupFolder._replace_manifest
     before = back_up(folder, old.fetch, old.snapshot).backup
 
     def used_bytes():
         return sum(file.stat().st_size for file in tmp_path.rglob("*") if file.is_file())
 
-    def limited(path, content):
-        if used_bytes() + len(content) > room_bytes:
+    def limited(folder, pieces):
+        if used_bytes() + len(content := b"".join(pieces)) > room_bytes:
             raise OSError(errno.ENOSPC, "No space left on device")
-        write(path, content)
+        write(folder, [content])
 
     room_bytes = used_bytes()
     fill_at(monkeypatch, 0)
-    monkeypatch.setattr(folders, "write_secret", limited)
+    monkeypatch.setattr(BackupFolder, "_replace_manifest", limited)
     with pytest.raises(InputError, match="No space"):
         back_up(folder, new.fetch, new.snapshot)
     assert check(folder).packs.keys() < before.packs.keys()

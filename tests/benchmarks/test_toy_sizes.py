@@ -17,14 +17,21 @@ ROOT = Path(__file__).parents[2]
 LOAD = "--clusters 2 --nodes 20 --rate 2000 --ramp 1 --seconds 4 --block 2 --processes 1 --stall 60"
 TOYS = {
     "audit": "--seconds 60 --clusters 1 --export",
+    "backup_growth": "--commits 200 --links 20 --clusters 2",
     "backup": "--servers 1 --megabytes 0.1 --rate 10000 --block 2 --clusters 2",
+    "central": "--clusters 2 --series 300 --rate 300 --scrape 3 --within 9 --seconds 14",
     "clickhouse": f"{LOAD} --settle 1",
     "etcd_soak": "--rounds 1",
     "etcd_timing": "--kills 1 --seconds 1",
+    "failover": f"{LOAD} --at 5 --after 4",
     "halting": "killed",
     "idle": "--servers 1 --seconds 0.5",
     "interfaces": "--small fleet",
+    "many_packs": "--packs 3000 --servers 9",
+    "many_packs_server": "--packs 3000 --servers 9 --nodes 0",
+    "readers": "--experiments 4 --servers 2 --clusters 3 --blocks 12",
     "labels": "1",
+    "large_analysis": "--clusters 4 --days 2",
     "late_day": "--streams 2 --batches 20 --blocks 2 --servers 1 --senders 1",
     "launch": "--world gain --seconds 8",
     "layouts": "",
@@ -32,6 +39,8 @@ TOYS = {
     "log_walk": "--chapters 20",
     "main_job": "--clusters 2 --nodes 4 --rate 1000 --seconds 5 --block 2 --cache-keys 1000 --no-kill",
     "quiet_reads": "--clusters 10 --seconds 2",
+    "regions": "--servers 3 --clusters 3 --nodes 21 --rate 2000 --ramp 1 --seconds 4 --block 2 --stall 60",
+    "relay": "--seconds 0.5 --block 2",
     "reports": "--clusters 2 --blocks 8",
     "restart": f"{LOAD} --starts 1",
     "scale": f"{LOAD} --settle 1 --redeploy 3",
@@ -40,9 +49,10 @@ TOYS = {
     "series": "--seconds 10 --only 'scrape 1 x'",
     "short_lived": "--seconds 1",
     "stored_bytes": "--kind precision --servers 1 --nodes 2 --seconds 1",
-    "stores": f"{LOAD} --settle 1 --rounds 1 --s3-only",
+    "stores": f"{LOAD} --seconds 8 --settle 1 --rounds 1 --s3-only",
     "suspensions": "meltdown --seconds 0",
     "valkey_cluster": "--servers 3 --block 2",
+    "watch_look": "--experiments 2 --clusters 4 --looks 2",
     "wear": "--days 1 --clusters 1 --life-blocks 72",
     "web": "--clusters 4 --blocks 20",
 }
@@ -66,7 +76,7 @@ def programs(monkeypatch, tmp_path):
 
 def test_no_benchmark_is_left_out():
     programs = {file.stem for file in ROOT.glob("benchmarks/*.py") if '"__main__"' in file.read_text()}
-    assert programs == {*TOYS, "agent", "machines"}
+    assert programs == {*TOYS, "agent", "machines", "jetstream"}  # That one needs NATS.
 
 
 @pytest.mark.parametrize("name", TOYS)

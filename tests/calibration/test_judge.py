@@ -27,7 +27,7 @@ def test_only_the_doors_import_the_analysis() -> None:
         return [ast.unparse(node) for node in nodes if isinstance(node, ast.Import | ast.ImportFrom)]
 
     users = [path.name for path in PACKAGE.rglob("*.py") if any("analysis" in line for line in imports(path))]
-    assert sorted(users) == ["estimator.py", "halting_world.py"]
+    assert sorted(users) == ["estimator.py"]
 
 
 def test_latency_histograms_and_truths_agree_with_single_requests() -> None:
@@ -91,7 +91,7 @@ def test_an_estimator_that_never_withholds_fails_the_loss_case(monkeypatch: pyte
         return msgspec.structs.replace(results, metrics=(mean,))
 
     monkeypatch.setattr(estimator, "at_end", credulous)
-    monkeypatch.setattr("switchback.analysis.rows._stretched", lambda interval, move: interval)
+    monkeypatch.setattr("switchback.analysis.verdicts.rows._stretched", lambda interval, move: interval)
     assert loss.case(4, 0.05, 1.0).figures(range(20))[0].value < 0.2
 
 

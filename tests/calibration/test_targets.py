@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from switchback.schedule.assignment import DEFAULT_HOLD_US
 from verification.calibration import changes
 from verification.calibration.harness import Case
 from verification.calibration.library import Library
@@ -16,6 +17,7 @@ from verification.calibration.suites import (
     launch,
     looks,
     loss,
+    neighbours,
     peak,
     pool,
     power,
@@ -43,6 +45,7 @@ QUICK = [
     (launch.misleading("hourly-job", clusters=4, lengths=(60, 30)), 40),
     (launch.misleading("slight-shared-autoscaler", clusters=4, lengths=(60, 30), days=7), 40),
     (launch.leak("steady", clusters=4), 40),
+    *((neighbours.case("nothing", neighbours.Company(n, n, 0)), seeds) for n, seeds in ((1, 40), (10, 20))),
     (peak.case(40), 40),
     *((statistics.nothing(world, declared=True), 30) for world in ("ratio-with-a-scan", "ratio-of-batches")),
     (statistics.nothing("p90-cluster-removed"), 20),
@@ -75,9 +78,22 @@ def test_a_case_meets_its_targets(case: Case, seeds: int) -> None:
 
 
 def test_a_small_gain_is_found_as_often_as_the_manual_says() -> None:
-    """That is short of the case's own target, so this holds the power where it is."""
     gain = launch.Setting(partial(changes.plain, -0.02))
-    assert_on_target(launch.sound("2%-gain", gain, least=0.69, hours=24 * launch.DAYS), 80)
+    assert_on_target(launch.sound("2%-gain", gain, least=0.82, hours=24 * launch.DAYS), 120)
+
+
+def test_a_short_run_under_settles_within_need_not_allow_for_rare_harm() -> None:
+    declared = partial(
+        launch.Setting, clusters=4, lengths=(60, 30), days=5, settles_within_us=DEFAULT_HOLD_US
+    )
+    assert_on_target(launch.sound("5%-gain", declared(partial(changes.plain, -0.05)), 0.76, hours=120), 100)
+    assert_on_target(launch.misleading("taken-back-at-the-last", **declared.keywords), 40)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A verdict waits until rare harm could come.")
+def test_a_gain_of_three_percent_is_found_by_the_fourth_day() -> None:
+    case = launch.soon("3%-gain", launch.Setting(partial(changes.plain, -0.03)), 4, 24)
+    assert case.figures(range(8))[0].value <= 4
 
 
 def test_an_undecided_runs_interval_allows_for_blocks_that_treatment_silenced() -> None:

@@ -1,101 +1,60 @@
-"""A real kube-apiserver, and a stand-in for the kubelet that runs its pods' containers as plain processes.
+"""A stand-in for the kubelet that runs the chart's containers as plain processes.
 
 A container gets the arguments, variables and volumes of its pod, and a read-only root. It has no image or
 network of its own: this machine's `switchback` runs, on a loopback address that the pod's DNS name leads to.
 """
 
 import base64
-import json
 import os
 import random
 import re
 import shlex
 import ssl
-import subprocess
 import urllib.error
 import urllib.request
 from contextlib import suppress
 
-from switchback.deploy.certificates import issue, new_authority
 from switchback.deploy.etcd.program import find_etcd
-from switchback.deploy.ports import free_ports
-from tests.agent.rig import BIN, program
+from tests.agent.rig import BIN
 from tests.waiting import until
 
-TOKEN = "admin-token"
+ZONES = "aaaabc"
+"""Of the nodes. The first zone's are also the roomiest, so that only the chart can spread the servers."""
 
 
-class ApiServer:
-    def __init__(self, rig):
-        authority, port, folder = new_authority(), free_ports(()), rig.folder
-        identity = issue(authority, "127.0.0.1")
-        self.url = f"https://127.0.0.1:{port}"
-        self._tls = ssl.create_default_context(cadata=authority.certificate)
-        for name, text in (
-            ("ca.pem", authority.certificate),
-            ("tls.crt", identity.certificate),
-            ("tls.key", identity.key),
-            ("tokens.csv", f"{TOKEN},admin,1,system:masters\n"),
-        ):
-            (folder / name).write_text(text)
-        clients, peers = (f"http://127.0.0.1:{port + each}" for each in (1, 2))
-        with (folder / "kubernetes.log").open("w") as log:
-            rig.start(
-                *(find_etcd().path, "--data-dir=kube-etcd", f"--listen-peer-urls={peers}"),
-                *(f"--listen-client-urls={clients}", f"--advertise-client-urls={clients}"),
-                stderr=log,
-            )
-            self._process = rig.start(
-                *(program("kube-apiserver"), f"--etcd-servers={clients}", f"--secure-port={port}"),
-                *("--bind-address=127.0.0.1", "--advertise-address=127.0.0.1"),
-                *("--endpoint-reconciler-type=none", "--service-cluster-ip-range=127.255.0.0/24"),
-                *("--tls-cert-file=tls.crt", "--tls-private-key-file=tls.key"),
-                *("--token-auth-file=tokens.csv", "--disable-admission-plugins=ServiceAccount"),
-                *("--service-account-key-file=tls.crt", "--service-account-signing-key-file=tls.key"),
-                "--service-account-issuer=test",
-                stderr=log,
-            )
-        self._helm = [program("helm"), f"--kube-apiserver={self.url}", f"--kube-token={TOKEN}"]
-        self._helm += [f"--kube-ca-file={folder / 'ca.pem'}", f"--kubeconfig={os.devnull}"]
-        until(self._answers, patience_s=240)
-
-    def _answers(self):
-        assert self._process.poll() is None, "see kubernetes.log"
-        with suppress(OSError, AssertionError):
-            return self.call("api/v1/namespaces/default")
-
-    def call(self, path, body=None, method=None):
-        data = body and json.dumps(body).encode()
-        headers = {"Authorization": f"Bearer {TOKEN}", "Content-Type": "application/json"}
-        url = f"{self.url}/{path}{'?fieldValidation=Strict' if body else ''}"
-        opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self._tls)
-        )
-        try:
-            with opener.open(urllib.request.Request(url, data, headers, method=method), timeout=60) as answer:
-                return json.load(answer)
-        except urllib.error.HTTPError as error:
-            raise AssertionError(error.read().decode()) from None
-
-    def helm(self, *arguments):
-        return subprocess.run([*self._helm, *map(str, arguments)], capture_output=True, text=True)
+def add_nodes(api):
+    """With volumes, and the real controllers that make pods, bind their claims and place them."""
+    for number, zone in enumerate(ZONES):
+        name, room = f"node-{number}", {"cpu": "8" if zone == "a" else "4", "memory": "16Gi", "pods": "10"}
+        labels = {"kubernetes.io/hostname": name, "topology.kubernetes.io/zone": zone}
+        api.call("api/v1/nodes", {"metadata": {"name": name, "labels": labels}, "status": {"capacity": room}})
+        disk = {
+            "capacity": {"storage": "1Ti"},
+            "accessModes": ["ReadWriteOnce"],
+            "hostPath": {"path": "/unused"},
+        }
+        api.call("api/v1/persistentvolumes", {"metadata": {"name": name}, "spec": disk})
+    api.start_controller("kube-controller-manager", "--controllers=statefulset,persistentvolume-binder")
+    api.start_controller("kube-scheduler")
 
 
 class Kubelet:
     def __init__(self, rig, api, namespace):
         self._rig, self._api, self._namespace = rig, api, namespace
         self._secrets = f"api/v1/namespaces/{namespace}/secrets"
-        self.pods, self.addresses, self.processes = {}, {}, {}
+        self.pods, self.addresses, self.zones, self.processes = {}, {}, {}, {}
         network, hosts = f"127.{random.randrange(1, 255)}.{random.randrange(256)}", ["127.0.0.1 localhost"]
-        for each in api.call(f"apis/apps/v1/namespaces/{namespace}/statefulsets")["items"]:
-            for index in range(each["spec"]["replicas"]):
-                name, spec = f"{each['metadata']['name']}-{index}", each["spec"]["template"]["spec"]
-                claims = [claim["metadata"]["name"] for claim in each["spec"]["volumeClaimTemplates"]]
-                volumes = [{"name": claim, "persistentVolumeClaim": {"claimName": claim}} for claim in claims]
-                pod = {"metadata": {"name": name}, "spec": {**spec, "volumes": spec["volumes"] + volumes}}
-                self.pods[name] = api.call(f"api/v1/namespaces/{namespace}/pods", pod)["spec"]
-                self.addresses[name] = f"{network}.{len(hosts)}"
-                hosts.append(f"{self.addresses[name]} {name}.{each['spec']['serviceName']}.{namespace}.svc")
+        sets = api.call(f"apis/apps/v1/namespaces/{namespace}/statefulsets")["items"]
+
+        def placed_pods():
+            pods = api.call(f"api/v1/namespaces/{namespace}/pods", fieldSelector="spec.nodeName!=")["items"]
+            return len(pods) == sum(each["spec"]["replicas"] for each in sets) and pods
+
+        for pod in until(placed_pods):
+            name = pod["metadata"]["name"]
+            self.pods[name], self.addresses[name] = pod["spec"], f"{network}.{len(hosts)}"
+            self.zones[name] = pod["metadata"]["labels"]["topology.kubernetes.io/zone"]
+            hosts.append(f"{self.addresses[name]} {name}.{pod['spec']['subdomain']}.{namespace}.svc")
         (rig.folder / "hosts").write_text("\n".join([*hosts, ""]))
 
     def inside(self, *command, mounts=()):
@@ -157,6 +116,6 @@ class Kubelet:
         if reference := variable.get("valueFrom", {}).get("secretKeyRef"):
             return self._secret(reference["name"])[reference["key"]].decode()
         if path := variable.get("valueFrom", {}).get("fieldRef", {}).get("fieldPath"):
-            zone = f"zone-{pod[-1]}"
+            zone = self.zones[pod]
             return {"metadata.name": pod, "metadata.labels['topology.kubernetes.io/zone']": zone}[path]
         return variable["value"]

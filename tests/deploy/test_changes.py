@@ -192,6 +192,18 @@ def test_a_running_server_is_removed_only_once_the_last_one_s_copies_are_made_up
     assert [copies_left[name] >= 2 for name in leaving] == [True, True]
 
 
+def test_running_servers_with_every_copy_and_every_seat_are_removed_together(three_servers, cli):
+    install = three_servers
+    node = switchback.connect("k", spool_dir=install.folder / "spool")
+    node.begin().record(x=1.0)
+    assert node.close(60)
+    write(install, "s1", ["kept"])
+    install.up(6)
+    assert "no longer needed" in cli("remove", install.folder, "s1", "s2", "s3").stdout
+    assert "any one server" in cli("wait", install.folder).stdout
+    assert list(read(install, "s6")) == ["kept"]
+
+
 def test_a_zone_is_lost_while_one_of_its_seats_moves(install, cli):
     """s2 keeps its seat until it restarts, so zone a has two of four."""
 

@@ -10,11 +10,12 @@ from contextlib import suppress
 import pytest
 import yaml
 
+from examples.kubernetes.control_plane import ControlPlane
 from switchback.deploy.certificates import issue, new_authority
 from switchback.deploy.kubernetes import servers_of
 from tests.agent.conftest import bare_rig  # noqa: F401
 from tests.agent.rig import BIN, LFU, LRU, ROOT, Cache, program
-from tests.deploy.kubernetes import ApiServer, Kubelet
+from tests.deploy.kubernetes import Kubelet, add_nodes
 from tests.waiting import until
 
 CHART = ROOT / "charts" / "switchback"
@@ -29,9 +30,17 @@ def certificate_secret(authority):
     return identity, {"metadata": {"name": "own"}, "type": "kubernetes.io/tls", "data": data}
 
 
-def test_the_chart_runs_an_experiment_read_only_with_renewed_certificates(bare_rig, cli, monkeypatch):  # noqa: F811
+@pytest.fixture
+def api(tmp_path):
+    """Kubernetes 1.35 has this gate on by default."""
+    with ControlPlane(tmp_path, "--feature-gates=PodTopologyLabelsAdmission=true") as plane:
+        add_nodes(plane)
+        yield plane
+
+
+def test_the_chart_runs_an_experiment_read_only_with_renewed_certificates(api, bare_rig, cli, monkeypatch):  # noqa: F811
     rig, authority = bare_rig, new_authority()
-    api, cache = ApiServer(rig), Cache(rig)
+    cache = Cache(rig)
     labels = {"pod-security.kubernetes.io/enforce": "restricted"}
     api.call("api/v1/namespaces", {"metadata": {"name": "lab", "labels": labels}})
     (rig.folder / "own.pem").write_text(authority.certificate)
@@ -49,6 +58,7 @@ def test_the_chart_runs_an_experiment_read_only_with_renewed_certificates(bare_r
     assert installed.returncode == 0, installed.stderr
 
     kubelet = Kubelet(rig, api, "lab")
+    assert sorted(kubelet.zones[pod] for pod in SERVERS) == ["a", "b", "c"]
     for pod in kubelet.pods:
         kubelet.start(pod)
     until(lambda: all(map(kubelet.is_ready, SERVERS)), patience_s=180)

@@ -24,12 +24,6 @@ def test_a_tag_that_yaml_has_made_a_number_is_refused(tmp_path, tag):
     assert "Put image.tag in quotes" in render("-f", tmp_path / "values.yaml").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="So they cannot tell volumes that are older.")
-def test_the_notes_of_three_servers_outlast_their_pods():
-    text = render("--name-template=sb", "--set=servers.count=3").stdout
-    assert not re.search(r"- name: work\n +emptyDir", text)
-
-
 @pytest.mark.parametrize("count", [1, 3])
 def test_a_lone_server_s_notes_outlast_its_pod(count):
     text = render("--name-template=sb", f"--set=servers.count={count}").stdout

@@ -8,9 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 import switchback
-from switchback.schedule.experiment import Experiment, Metric
 from switchback.server.placement.workers import CORES_VARIABLE
-from tests.creating import created
+from tests.creating import started
 from tests.waiting import until
 
 CLUSTERS = [f"k{number}" for number in range(6)]
@@ -18,21 +17,7 @@ LONGEST_WAIT_S = 15
 
 
 def create(clusters):
-    experiment = Experiment(
-        name="e",
-        weights=dict.fromkeys(clusters, 1.0),
-        start_us=0,
-        block_us=2_000_000,
-        washout_us=0,
-        blocks=1000,
-        seed=1,
-        primary="x",
-        metrics={"x": Metric("lower")},
-        control={"e": "old"},
-        treatment={"e": "new"},
-    )
-    experiment = created(experiment, 3_000_000)
-    until(lambda: time.time() > experiment.start_us / 1e6 + 0.5)
+    started(clusters, "x", block_us=2_000_000, control={"e": "old"}, treatment={"e": "new"})
 
 
 def test_a_zone_of_nine_servers_is_destroyed_under_load(install, cli, tmp_path, monkeypatch):

@@ -112,6 +112,41 @@ def test_wait_and_the_hook_wait_for_the_same_faults(servers, fault, said):
         spare.await_spare(servers.install.bundle("a"))
 
 
+def test_wait_lasts_until_a_member_that_lost_its_vote_meanwhile_has_it_back(servers, monkeypatch):
+    async def await_copies(*_, **__):
+        servers.down = "c"
+
+    def say(text):
+        said.append(text)
+        servers.down = ""
+
+    said = []
+    monkeypatch.setattr(readiness, "await_copies", await_copies)
+    answer_for_launchers(servers, monkeypatch, "aaaa")
+    readiness.wait_whole(servers.install, 600, say)
+    assert said == ["Waiting for c: down"]
+
+
+def test_wait_promises_to_bear_a_region_s_loss_only_while_every_bundle_is_current(servers, monkeypatch):
+    monkeypatch.setattr(readiness, "await_copies", AsyncMock(return_value=0))
+    states = answer_for_launchers(servers, monkeypatch, ["eu/a", "us/a", "ap/a", "eu/b"])
+    assert readiness.wait_whole(servers.install, 600, print).loss == "region"
+    states["b"].fingerprint = "older"
+    assert readiness.wait_whole(servers.install, 600, print).loss == "server"
+
+
+def answer_for_launchers(servers, monkeypatch, zones):
+    states = {
+        s.name: SimpleNamespace(
+            zone=zone, has_etcd=s.etcd, fingerprint=servers.install.bundle(s.name).fingerprint()
+        )
+        for s, zone in zip(servers.all, zones, strict=True)
+    }
+    monkeypatch.setattr(readiness, "launcher_state", lambda _, server: states[server.name])
+    monkeypatch.setattr(readiness, "running_peers", lambda *_: [])
+    return states
+
+
 def test_the_hook_lets_a_server_stop_whose_own_disk_is_full(servers):
     servers.full = "a"
     assert spare.await_spare(servers.install.bundle("a")) is None

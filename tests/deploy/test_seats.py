@@ -61,6 +61,16 @@ def test_seats_are_spread_over_regions():
     assert max(Counter(seat.zone[:2] for seat in seated(servers(zones))).values()) == 2
 
 
+@pytest.mark.parametrize("count", range(3, 8))
+def test_of_three_regions_each_leaves_a_majority_of_the_seats(count):
+    for regions in filter(lambda regions: len(set(regions)) > 2, product("xyz", repeat=count)):
+        zones = [f"{region}/{n}" for n, region in enumerate(regions)]
+        for held in (), range(5 if count >= 5 else 3):
+            seats = seated(servers(zones, held))
+            assert 2 * max(Counter(seat.zone[0] for seat in seats).values()) < len(seats)
+            assert numbers(seated(servers(zones, numbers(seats)))) == numbers(seats)
+
+
 def test_servers_are_dealt_to_zones_in_turn():
     assert [s.zone for s in dealt(servers("-----"), "abc")] == list("abcab")
     assert [s.zone for s in dealt(servers("abcab--"), ())] == list("abcabca")

@@ -7,13 +7,14 @@ from contextlib import suppress
 import pytest
 
 from switchback.deploy import processes
-from switchback.deploy.bundle import AWAIT_RESTORE, FIXED_PORTS
+from switchback.deploy.bundle import FIXED_PORTS
 from switchback.deploy.etcd import recovery
 from switchback.deploy.etcd.stalemate import goes_on_alone
 from switchback.deploy.etcd.start_order import Report
 from switchback.deploy.etcd.wal import Disk, _parse
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
+from switchback.server.settings import AWAIT_RESTORE
 from tests.waiting import alive, until
 from verification.harness.etcd import BareEtcd, call, encoded, member_id, read, signal_role, waiting, write
 

@@ -90,3 +90,45 @@ def test_one_zone_of_two_is_not_said_to_carry_on():
 def test_pods_that_take_their_zones_from_their_nodes_can_lose_any_one_of_three():
     pods = servers_of("switchback", "lab", 5)
     assert said("aaabc", map(pods.index, seated(pods))).loss == "zone"
+
+
+REGIONS = [f"{region}/{zone}" for zone in "abc" for region in ("ap", "eu", "us")]
+
+
+@pytest.mark.parametrize(
+    ("zones", "seats", "down", "homes", "loss", "words"),
+    [
+        (REGIONS, range(5), (), (), "region", "any one region."),
+        (REGIONS, range(5), (8,), (), "region", "any one region."),
+        (REGIONS, range(5), (2,), (), "zone", "region ap or eu, it loses nothing, but stops until etcd"),
+        (REGIONS, (0, 3, 6, 1, 2), (), (), "zone", "region ap, it stops, and may need a restore"),
+        (REGIONS[::3], range(3), (), (), "zone", "any one zone."),
+        (
+            REGIONS[::3] + REGIONS[1::3],
+            range(5),
+            (),
+            (),
+            "zone",
+            "eu, it loses nothing, but stops until it can sync in 2 regions",
+        ),
+        (
+            REGIONS,
+            range(5),
+            (),
+            ("eu", "us"),
+            "zone",
+            "region eu or us, the clusters at home there lose their raw",
+        ),
+        (
+            REGIONS,
+            range(5),
+            (8,),
+            ("us",),
+            "nothing",
+            "us/a or us/b, it loses nothing, but the clusters at home",
+        ),
+    ],
+)
+def test_by_regions(zones, seats, down, homes, loss, words):
+    found = tolerance_now(servers_in(zones, down), {f"s{n}": "no answer" * (n in down) for n in seats}, homes)
+    assert found.loss == loss and words in found.text

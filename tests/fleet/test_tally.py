@@ -1,10 +1,12 @@
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from switchback.clock import Interval
 from switchback.fleet.report import accounts, rows
 from switchback.fleet.tally import Tally
+from switchback.schedule.candidates import opened
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.versions import History
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -69,6 +71,15 @@ def test_a_request_that_outlives_its_block_keeps_its_stamp():
         (0, None, None, 1),
         (1, 0, "treatment", 1),
     }
+
+
+def test_a_candidate_is_recorded_by_its_name():
+    history = History.begin(opened(replace(HISTORY.experiment, candidates={"arc": {}, "lfu": {}}, blocks=18)))
+    tally = Tally()
+    tally.learn([history])
+    add(tally, 10_500_000, stamps=[(Stamp("e", 1, 0, Arm(arm), Status.CONFIRMED),) for arm in range(3)])
+    tally.turn(0)
+    assert {row.arm for row in rows(tally, [history])} == {"control", "arc", "lfu"}
 
 
 def test_sums_are_exact_across_processes():

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.halting.before import Before
-from switchback.analysis.halting.signals import signals_of
-from switchback.server.halting.usual_levels import USUAL_LEVELS
+from switchback.server.watch.rules.before import Before
+from switchback.server.watch.rules.signals import signals_of
+from switchback.server.watch.usual_levels import USUAL_LEVELS
 from tests.halting.test_suspending import LIMITED, PLAIN
 from tests.halting.watch_rig import Rig, plan
 from tests.schedule.world import T0, S, experiment
@@ -84,7 +84,7 @@ async def test_the_end_of_harm_that_was_there_before_treatment_is_no_evidence():
     )
     await rig.run_until(600)
     (one,) = suspensions(rig)
-    assert one.until_us and not one.evidence and not one.suspect
+    assert one.until_us and not one.probe.ages_us and not one.suspect
 
 
 async def test_an_incident_in_the_last_ten_minutes_before_the_start_is_not_usual():
@@ -144,6 +144,29 @@ async def test_a_hang_that_begins_as_the_watch_moves_is_withdrawn():
     rig.move_watch()
     await rig.run_until(900)
     assert [one.trip.rule for one in suspensions(rig)[:1]] == ["traffic_vanished"]
+
+
+@pytest.mark.parametrize("moves_s", [595, 605, 620])
+async def test_a_takeover_delays_half_a_hangs_suspension_only_by_what_came_before_its_first_look(moves_s):
+    async def suspended_s(moves):
+        rig = await beside_another(lambda at, treated: (50 if treated and at >= 600 else 100, 20.5))
+        await rig.run_until(moves_s)
+        if moves:
+            rig.move_watch()
+        await rig.run_until(900)
+        return rig.suspended_s("x")[0]
+
+    first_look_s, one_report_s = moves_s + 5, 10
+    assert await suspended_s(True) <= await suspended_s(False) + (first_look_s - 600) + one_report_s
+
+
+async def test_nodes_that_are_slow_to_return_after_an_outage_of_ours_are_no_hang():
+    rig = await beside_another(lambda at, _: (40 if 1200 <= at < 1310 else 100, 20.5))
+    await rig.run_until(600)
+    rig.second = 1200
+    rig.move_watch()
+    await rig.run_until(1500)
+    assert not suspensions(rig)
 
 
 async def test_a_level_that_one_watch_accepted_is_not_tested_again_by_the_next():

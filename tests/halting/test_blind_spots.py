@@ -3,20 +3,21 @@
 import itertools
 import math
 
+import msgspec
 import numpy as np
 import pytest
 import zstandard
 from msgspec.structs import replace
 
-from switchback.analysis.halting.before import Before
-from switchback.analysis.halting.signals import REQUESTS
-from switchback.analysis.halting.suspending import Suspender
 from switchback.ledger.fold import infinities_of, presence_of, squares_of
 from switchback.ledger.totals import Minute, Total
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History
-from switchback.server.halting.usual_levels import StoredLevels
-from switchback.server.halting.watched import totals_of
+from switchback.server.watch.rules.before import Before
+from switchback.server.watch.rules.signals import REQUESTS
+from switchback.server.watch.rules.suspending import Suspender
+from switchback.server.watch.usual_levels import StoredLevels
+from switchback.server.watch.watched import totals_of
 from tests.halting.test_rules import watch
 from tests.halting.watch_rig import plan
 from tests.schedule.world import T0, S
@@ -270,8 +271,39 @@ def test_levels_that_the_last_release_stored_serve_the_default_rule_beside_a_lim
     assert suspender.monitor.bars.bar[0, :2].tolist() == [500, 41]
 
 
+def test_levels_and_scores_that_0_7_0_stored_are_carried_on():
+    history = History.begin(plan("e", 0, {"x": Metric("lower")}))
+    levels = np.zeros((20, 1, 4))  # Of the default rule, traffic, infinite values and missing ones.
+    levels[:5], levels[5:8, 0, 0], levels[0, 0, 1], levels[19] = np.nan, (20_500, 1000, 1000), 100, -np.inf
+    scores = np.zeros((4, 1, 4))
+    scores[:2, 0, 0] = 1, 17
+    packed = {"levels": zstandard.compress(levels.tobytes()), "scores": zstandard.compress(scores.tobytes())}
+    stored = msgspec.convert({"format": 3, "version": 1, "at_us": T0, **packed}, StoredLevels)
+    stored.give_to(suspender := Suspender(history.versions[0], T0), history)
+    stored.give_scores_to(suspender, history, T0)
+    suspender.look(history, np.zeros((3, 1, 4)), T0 + S)
+    monitor = suspender.monitor
+    assert (monitor.bars.bar[0, 0], monitor.traffic.usual[0], monitor.bad[0, 0]) == (41, 100, True)
+    assert StoredLevels.of(suspender, T0).format == 4
+
+
 def test_infinite_values_that_both_arms_have_do_not_suspend_a_run_that_begins_on_treatment():
     assert not suspension(Metric("lower"), timeouts(0.05, 0.05), before=())
+
+
+def test_a_good_thing_that_treatment_takes_to_zero_does_not_pass_for_lumps_by_leaping_back():
+    history = History.begin(plan("e", 0, {"x": Metric("higher")}, first="CT", block_us=7200 * S))
+    suspender, was_treated = Suspender(history.versions[0], T0), False
+    for second in range(7000, 9000, 10):
+        treated = second >= 7200 and not history.suspended(T0 + second * S)
+        count, was_treated = 1000 - 500 * (treated + was_treated), treated
+        totals = {"x": (1000, 100.5 * count), squares_of("x"): (1000, 100.5**2 * count)}
+        suspensions, trip = look(suspender, history, totals, second + 10, 10)
+        history = replace(history, suspensions=suspensions)
+        assert not suspender.monitor.bars.lump.any()
+        if trip:
+            break
+    assert trip
 
 
 def test_a_mean_that_comes_in_batches_breaks_no_limit_that_it_keeps():

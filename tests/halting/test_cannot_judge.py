@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.halting.before import Before
-from switchback.server.halting.watched import Watched
+from switchback.schedule.implied import with_implied
+from switchback.server.watch.rules.before import Before
+from switchback.server.watch.watched import Watched
 from tests.halting.test_after_incidents import suspensions
 from tests.halting.test_suspending import LIMITED, PLAIN
 from tests.halting.watch_rig import Rig, plan
@@ -72,6 +73,7 @@ async def test_reports_from_just_before_the_start_spare_a_run_its_two_minutes(mo
         before = Before(1, watched.suspender.signals, T0, now_us)
         if now_us >= T0 + 10 * S:
             before.add(0, T0 // (60 * S) - 1, {"m": (500, 10_250.5)})
+            before.add(0, T0 // (60 * S) - 2, {"m": (100, 2_050.5)})
         return before
 
     monkeypatch.setattr(Watched, "_read_before", read_before)
@@ -113,13 +115,17 @@ async def test_harm_in_the_first_block_is_suspended_though_the_only_minute_befor
     assert [one.trip.lacks for one in suspensions(rig)] == ["usual", ""]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a minute's total does not show its strays")
 async def test_harm_in_the_first_block_is_suspended_though_a_stray_made_the_minute_before_as_bad(monkeypatch):
-    assert suspensions(await after_minutes(monkeypatch, [50 * MINUTE], 50))
+    rig = await after_minutes(monkeypatch, [50 * MINUTE], 50)
+    assert [one.trip.lacks for one in suspensions(rig)] == ["usual", ""]
 
 
-@pytest.mark.parametrize(("total", "times"), [(MINUTE + 1e8, 1), (MINUTE, 0.2)], ids=["stray", "gain"])
-async def test_a_harmless_treatment_that_belies_the_only_minute_before_gives_control_two_minutes(
+@pytest.mark.parametrize(
+    ("total", "times"),
+    [(MINUTE + 1e8, 1), (MINUTE, 0.2), (MINUTE, 0.6), (MINUTE, 1.8)],
+    ids=["stray", "gain", "better", "worse"],
+)
+async def test_a_harmless_treatment_with_only_one_minute_before_it_gives_control_two_minutes(
     monkeypatch, total, times
 ):
     rig = await after_minutes(monkeypatch, [total], times)
@@ -130,8 +136,8 @@ async def test_a_harmless_treatment_that_belies_the_only_minute_before_gives_con
 @pytest.mark.parametrize(
     ("totals", "times"),
     [
-        ([MINUTE], 0.6),
-        ([MINUTE], 1.8),
+        ([MINUTE, MINUTE + 9], 0.6),
+        ([MINUTE, MINUTE + 9], 1.8),
         ([MINUTE] * 3, 0.2),
         ([1e8, *[MINUTE] * 3], 0.2),
         ([MINUTE] * 17, 0.2),
@@ -181,7 +187,7 @@ async def test_a_metric_that_has_values_only_now_and_then_costs_at_most_one_susp
 
 
 async def test_a_treatment_whose_values_have_been_mended_is_tried_again(monkeypatch):
-    monkeypatch.setattr("switchback.analysis.halting.suspending.LONGEST_WAIT_US", 1200 * S)
+    monkeypatch.setattr("switchback.server.watch.rules.suspending.LONGEST_WAIT_US", 1200 * S)
     rig = await with_a_guardrail(lambda at, treated: at > 1000 or not treated)
     await rig.run_until(1000)
     assert suspensions(rig)[-1].until_us is None
@@ -213,3 +219,47 @@ async def test_a_quick_minute_on_control_does_not_make_a_slight_cost_twice_as_ba
     rig = await new_nodes(serve, first="TCTC", block_us=90 * S)
     await rig.run_until(300)
     assert not suspensions(rig)
+
+
+async def with_implied_errors(errors):
+    """`errors` takes the second and whether treatment runs, and gives a count and a mean, or nothing."""
+
+    def serve(second, _, treated):
+        recorded = errors(second, "x" in treated)
+        return {"m": (100, 20.5)} | ({"error": recorded} if recorded else {})
+
+    rig = Rig(serve)
+    await rig.catalog.create(plan("other", 0, {"m": PLAIN}, first="C", auto_halt=False))
+    await rig.catalog.create(with_implied(plan("x", 120, {"m": PLAIN}), None))
+    return rig
+
+
+@pytest.mark.parametrize(
+    "errors",
+    [
+        lambda *_: None,
+        lambda at, _: at >= 400 and (100, 0),
+        lambda at, _: at >= 400 and (100, 0.002),
+        lambda at, _: at < 400 and (100, 0),
+        lambda at, _: (100, 0 if at < 400 else None),
+    ],
+    ids=["never", "from-a-deploy", "a-few-from-a-deploy", "until-a-deploy", "none-from-a-deploy"],
+)
+async def test_an_implied_metric_that_comes_or_goes_suspends_nothing(errors):
+    rig = await with_implied_errors(errors)
+    await rig.run_until(900)
+    assert not suspensions(rig)
+
+
+@pytest.mark.parametrize(("recorded_s", "onset_s"), [(0, 120), (0, 600), (400, 600), (400, 400)])
+async def test_harm_in_an_implied_metric_is_halted(recorded_s, onset_s):
+    rig = await with_implied_errors(lambda at, on: at >= recorded_s and (100, 0.3 * (on and at >= onset_s)))
+    await rig.run_until(2400)
+    assert rig.suspended_s("x")[0] <= onset_s + 45 and rig.trips["x"].metric == "error"
+
+
+@pytest.mark.parametrize(("failing", "lacks"), [(0, []), (0.002, []), (0.05, ["usual"])])
+async def test_control_is_run_early_only_for_a_share_that_could_be_harm(failing, lacks):
+    rig = await new_nodes(lambda *_: {"error": (100, failing)})
+    await rig.run_until(600)
+    assert [one.trip.lacks for one in suspensions(rig)] == lacks

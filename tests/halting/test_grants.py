@@ -27,7 +27,10 @@ ON_A = Suspension(
 
 def status_under(grant, now_us):
     decision = decide(GrantState((grant,), 0, Fix(0, Interval(now_us, now_us))), 0)[0]["eviction"]
-    assert decision.stamp.status is Status.CONFIRMED or decision.choice == (Arm.CONTROL, {"policy": "lru"})
+    assert decision.stamp.status is Status.CONFIRMED or decision.choice[:2] == (
+        Arm.CONTROL,
+        {"policy": "lru"},
+    )
     return decision.stamp.status
 
 

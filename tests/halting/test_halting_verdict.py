@@ -46,6 +46,7 @@ class Rig:
         """As a server that has just become the senior."""
         time = SimpleNamespace(now=self.catalog.now)
         core = SimpleNamespace(is_senior=True, healthy=True, catalog=self.catalog, time=time)
+        core.can_store, core.is_dealt = True, lambda _: True
         announcer = Announcer(core, self.world.store, self)
         await announcer._read()
         await announcer._judge_all()

@@ -57,7 +57,6 @@ def test_harm_is_withdrawn_while_etcd_is_down_and_the_suspension_is_stored_later
     assert until(lambda: "suspend" in cli("history", check=False).stdout.lower())
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a lone server sends its nodes away")
 def test_harm_is_withdrawn_without_a_quorum(node, install):
     install.kill("s2")
     install.kill("s3")

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from switchback.analysis.halting.suspending import Suspender
+from switchback.server.watch.rules.suspending import Suspender
 from tests.halting.test_suspending import LIMITED, PLAIN, incident, live, melts
 from tests.halting.watch_rig import Rig, plan
 from tests.ledger.driver import Driver, rows, stamp
@@ -33,7 +33,7 @@ def test_an_outage_that_begins_inside_the_first_report_is_not_from_the_start(fai
 
     history = live(LIMITED, melts(0), 0).history
     suspender = Suspender(history.versions[0], T0)
-    suspender.missed = reading(500, failed_at_first)
+    suspender.first_moment.missed = reading(500, failed_at_first)
     for second, failed in (10, 200 + failed_at_first), (20, 1000):
         suspensions, _ = suspender.look(history, reading(1000, failed), T0 + second * S)
     assert (suspensions[0].harmed_us == T0) == from_the_start
@@ -125,8 +125,8 @@ async def test_an_outage_keeps_two_experiments_off_treatment_only_for_minutes(ou
         await rig.catalog.create(plan(name, 0, {"x": LIMITED}))
     await rig.run_until(7200 + outage_s + 400)
     for name in "first", "second":
-        learning, one = rig.catalog.history(name).suspensions
-        assert is_only_learning(learning) and one.until_us and not rig.trips
+        (one,) = rig.catalog.history(name).suspensions
+        assert one.until_us and not rig.trips
 
 
 @pytest.mark.parametrize("first", ["TC", "CT"])
@@ -149,3 +149,18 @@ async def test_harmful_experiments_that_are_suspended_together_excuse_each_other
     await rig.run_until(1920)
     assert set(rig.trips) == set("abc")
     assert not any(one.confounded for name in "abc" for one in rig.catalog.history(name).suspensions[1:])
+
+
+@pytest.mark.parametrize("clusters", [1, 4])
+@pytest.mark.parametrize("later_s", [0, 5, 10])
+def test_a_takeover_in_the_first_suspension_changes_no_halt(clusters, later_s):
+    suspended_s = live(LIMITED, melts(0), 100, clusters=clusters).spans_s[0][0]
+
+    def run(harmed_rows):
+        def mean(second, _, row):
+            return 0.5 if row in harmed_rows and second < suspended_s + 10 else 0.01
+
+        return live(LIMITED, mean, 200, clusters=clusters, takeover_s=suspended_s + later_s)
+
+    assert run({0, 2}).ended_s <= 60
+    assert clusters == 1 or run({0, 1, 2, 3}).trip is None

@@ -3,12 +3,10 @@
 import numpy as np
 import pytest
 
-from switchback.analysis.halting.before import Before
-from switchback.analysis.halting.evidence import calm_to_halt_us
-from switchback.analysis.halting.signals import signals_of
-from switchback.analysis.halting.suspending import Suspender
-from switchback.schedule.versions import Suspension, Trip
-from switchback.server.halting.growth import Differences, ShardTotals
+from switchback.server.watch.growth import Differences, ShardTotals
+from switchback.server.watch.rules.before import Before
+from switchback.server.watch.rules.signals import signals_of
+from switchback.server.watch.rules.suspending import Suspender
 from tests.halting.test_suspending import LIMITED, PLAIN, from_second, live
 from tests.schedule.world import T0, S, experiment
 
@@ -53,6 +51,70 @@ def test_traffic_that_halves_for_good_is_suspended_only_once(every_s):
 def test_traffic_that_halves_for_good_is_suspended_for_under_twenty_minutes(every_s):
     run = live(PLAIN, steady, 6000, lambda second, *_: 55 if second >= 600 else 100, every_s=every_s)
     assert run.spans_s[0][1] < 1800
+
+
+def cut_off(second, *_):
+    """For ten minutes. Then all of that time arrives in one report."""
+    return None if 600 <= second < 1200 else 12_100 if second == 1200 else 100
+
+
+def test_a_healthy_cluster_that_was_cut_off_is_soon_cleared():
+    run = live(PLAIN, steady, 3000, cut_off)
+    ((_, ended_s),) = run.spans_s
+    assert ended_s <= 1320 and not run.trip and run.history.suspicion() is None
+
+
+def test_a_healthy_cluster_that_was_cut_off_is_cleared_by_its_backlog():
+    assert all(ended_s <= 1210 for _, ended_s in live(PLAIN, steady, 1500, cut_off).spans_s)
+
+
+def test_hung_requests_that_all_end_once_treatment_is_withdrawn_are_no_backlog():
+    hung = []
+
+    def requests(second, age_s, _):
+        hung.append(100)
+        return 0 if second >= 600 and age_s is not None else sum(hung.pop() for _ in range(len(hung)))
+
+    assert live(PLAIN, steady, 3600, requests).trip
+
+
+def test_a_treatment_that_stops_every_report_is_halted():
+    assert live(PLAIN, steady, 3600, from_second(600, 100, None)).trip
+
+
+def test_a_backlog_does_not_clear_an_earlier_hang():
+    def requests(second, *_):
+        return 0 if 1800 <= second < 1850 else cut_off(second - 1800)
+
+    run = live(PLAIN, steady, 3300, requests)
+    assert len(run.spans_s) == 2 and run.history.suspicion() == run.history.suspensions[0]
+
+
+@pytest.mark.parametrize(("rate", "why"), [(None, "outage of the metrics store"), (0, "vanished")])
+def test_reports_that_stop_are_not_said_to_be_requests_that_vanished(rate, why):
+    (one,) = live(
+        PLAIN, steady, 900, lambda at, *_: 100 if at < 600 else rate, every_s=30
+    ).history.suspensions
+    assert why in one.why and why in str(one)
+
+
+def test_outages_of_the_store_that_lose_their_samples_halt_nothing():
+    starts_s = np.cumsum(np.random.default_rng(3).uniform(400, 900, 20))
+    run = live(PLAIN, steady, 9000, lambda at, *_: None if any(abs(starts_s - at) < 45) else 100)
+    assert len(run.spans_s) > 5 and not run.trip
+
+
+def test_apps_and_sources_stall_apart_and_only_if_they_do_in_every_shard():
+    def stalled(*watermarks_us):
+        shards = zip(("a", "a/80"), watermarks_us, strict=True)
+        answers = [ShardTotals(name, 1, 0, {}, watermarks_us=its) for name, its in shards]
+        return [each.stalled for each in differences.take(answers).values()]
+
+    differences = Differences()
+    assert stalled((1, 1), (1, 0)) == []
+    assert stalled((2, 1), (1, 0)) == [(False, True)]
+    assert stalled((2, 2), (1, 0)) == [(True, False)]
+    assert stalled((0, 0), (0, 0)) == [(False, False)], "all have closed, so the traffic is gone"
 
 
 def test_the_time_of_a_shard_that_is_behind_counts_less():
@@ -133,15 +195,6 @@ def test_callers_that_wait_for_a_cold_cache_are_no_hang():
     assert not live(PLAIN, latency, 1500, lambda *at: 1000 / latency(*at), washout_us=1800 * S).spans_s
 
 
-def test_a_job_that_comes_as_treatment_resumes_must_be_seen_to_stay_away_before_a_halt():
-    def spell(harmed_s, **fields):
-        times = {"treated_us": harmed_s * S, "harmed_us": harmed_s * S, "from_us": (harmed_s + 60) * S}
-        return Suspension(trip=Trip(metric="x", rule="twice_as_bad"), witness="a", **times, **fields)
-
-    earlier = spell(0, recovered_us=600 * S, until_us=10_800 * S)
-    assert calm_to_halt_us(spell(10_800, recovered_us=11_400 * S), [earlier], 3600 * S) > 10_800 * S
-
-
 @pytest.mark.parametrize(
     ("missed", "from_the_start"), [((3000, 1500), True), ((3000, 300), False), ((0, 0), False)]
 )
@@ -152,7 +205,7 @@ def test_a_late_watch_dates_harm_from_the_start_only_if_what_it_missed_was_as_ba
 
     history = live(LIMITED, steady, 0).history
     suspender = Suspender(history.versions[0], T0 + 30 * S)
-    suspender.missed = reading(*missed)
+    suspender.first_moment.missed = reading(*missed)
     for second in range(35, 65, 5):
         suspensions, _ = suspender.look(history, reading(500, 250), T0 + second * S)
     assert (suspensions[0].harmed_us == T0) == from_the_start

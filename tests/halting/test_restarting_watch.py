@@ -3,10 +3,11 @@
 import pytest
 
 from switchback.metadata.checksums import DAMAGED
-from switchback.server.halting.restarts import WATCH_RESTARTS, read_unsettled_s
-from switchback.server.halting.usual_levels import UsualLevels
+from switchback.server.watch.restarts import WATCH_RESTARTS, are_too_long, read_unsettled_s
+from switchback.server.watch.usual_levels import UsualLevels
 from tests.halting.test_after_incidents import beside_another, suspensions
 from tests.halting.test_suspending import LIMITED, PLAIN
+from tests.halting.watch_rig import Rig, plan
 from tests.schedule.world import T0, S, World
 
 
@@ -55,5 +56,19 @@ async def test_a_watch_that_lasts_takes_its_scores_away_and_stops_writing():
 
 async def test_a_damaged_count_of_restarts_stops_no_owner():
     store = World().store
-    await store.transact(put={WATCH_RESTARTS: DAMAGED})
-    assert await read_unsettled_s(store, T0) == {}
+    await store.transact(put={WATCH_RESTARTS + "x": DAMAGED})
+    assert await read_unsettled_s(store, T0) == {"x": {}}
+
+
+async def test_the_restarts_of_one_servers_watch_count_only_against_its_own_experiments():
+    rig = Rig(lambda *_: {"m": (100, 20.5)}, servers=2)
+    by_server = {rig.dealt_to(name): name for name in "abcdefgh"}
+    for name in by_server.values():
+        await rig.catalog.create(plan(name, 0, {"m": PLAIN}, first="C"))
+    for second in range(10, 300, 10):
+        steady = rig.watches[0]
+        rig.move_watch()
+        rig.watch = rig.watches[0] = steady
+        await rig.run_until(second)
+    counts = await read_unsettled_s(rig.world.store, rig.world.now_us)
+    assert [are_too_long(counts[by_server[number]]) for number in (0, 1)] == [False, True]

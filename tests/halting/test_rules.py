@@ -5,11 +5,11 @@ from itertools import product
 import numpy as np
 import pytest
 
-from switchback.analysis.halting.comparisons import KeptWindows, follows_the_coin
-from switchback.analysis.halting.recent import RecentBlocks
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History, Trip
+from switchback.server.watch.rules.comparisons import KeptWindows, follows_the_coin
+from switchback.server.watch.rules.recent import RecentBlocks
 from switchback.wire.stamp import Arm
 from tests.schedule.world import S, experiment
 

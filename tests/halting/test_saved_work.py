@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.halting.recent import RecentBlocks
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History
+from switchback.server.watch.rules.recent import RecentBlocks
 from switchback.wire.stamp import Arm
 from tests.halting.watch_rig import Rig, plan
 from tests.schedule.world import S, experiment

@@ -9,11 +9,11 @@ import pytest
 from switchback.errors import UnavailableError
 from switchback.schedule.versions import Suspension, Trip
 from switchback.server.flow_control import MOST_BYTES
-from switchback.server.halting.growth import ShardTotals, TotalsSource, Watching
-from switchback.server.halting.restarts import UNSETTLED_AFTER_S, Restarts
-from switchback.server.halting.sight import BLIND_AFTER_S, Sight
 from switchback.server.ingest import limits
 from switchback.server.placement.heartbeat import Member
+from switchback.server.watch.growth import ShardTotals, TotalsSource, Watching
+from switchback.server.watch.restarts import UNSETTLED_AFTER_S, Restarts
+from switchback.server.watch.sight import BLIND_AFTER_S, Sight
 from switchback.wire.messages import Ack, Grant
 from tests.halting.test_suspending import PLAIN
 from tests.halting.watch_rig import Rig, plan
@@ -52,6 +52,7 @@ class Watched:
             if watching is not None:
                 for shard in self._process.run(lambda: self.sight.totals(watching)):
                     seen, self.worked_us = shard.totals.get("value", (0,))[0], shard.worked_us
+                    self.watermarks_us = shard.watermarks_us
         return seen
 
     @property
@@ -84,6 +85,28 @@ async def test_treatment_is_withheld_while_the_watch_cannot_see_and_status_says_
     assert not watched.withheld and not watched.core.faults()
 
 
+@simulated
+async def test_the_watch_over_one_experiment_vouches_for_no_other():
+    watched, others = await Watched.start(), Watching(ages_s={"beta": 999}, wants_all=False)
+    assert await watched.run(BLIND_AFTER_S + 10, others) == 0 and watched.withheld
+    assert await watched.run(3, Watching(ages_s={"alpha": 0}, wants_all=False)) and not watched.withheld
+    for told in unstored(CLUSTER), Watching(failing=frozenset(["alpha"])):
+        await watched.run(1, told)
+        await watched.run(5, others)
+        assert watched.withheld
+
+
+@simulated
+async def test_the_watch_is_told_whether_nodes_still_report():
+    watched, seen_us = await Watched.start(), []
+    for is_cut_off in False, False, True, True:
+        if is_cut_off:
+            watched.node.say = lambda _: None
+        await watched.run(5, Watching())
+        seen_us.append(watched.watermarks_us[0])
+    assert 0 < seen_us[0] < seen_us[1] <= seen_us[2] == seen_us[3] and watched.watermarks_us[1] == 0
+
+
 @pytest.mark.parametrize("cause", ["dead node", "full disk"])
 @simulated
 async def test_the_watch_sees_batches_that_are_held_back_and_counts_them_once(monkeypatch, cause):
@@ -108,7 +131,7 @@ async def test_the_watch_sees_batches_that_are_held_back_and_counts_them_once(mo
 
 @simulated
 async def test_treatment_is_withheld_once_a_held_back_node_can_send_no_more(monkeypatch):
-    monkeypatch.setattr("switchback.server.halting.sight.MOST_BYTES", 1)
+    monkeypatch.setattr("switchback.server.watch.sight.MOST_BYTES", 1)
     watched = await Watched.start()
     await watched.run(20, Watching())
     watched.machine.disk.others_bytes = 1 << 30
@@ -188,18 +211,25 @@ async def test_a_suspension_that_began_without_a_quorum_holds_until_it_is_stored
 
     rig = Rig(serve)
     await rig.catalog.create(plan("before", 0, {"x": PLAIN}, first="C", auto_halt=False))
-    await rig.catalog.create(plan("x", 60, {"x": PLAIN}))
+    await rig.catalog.create(plan("x", 120, {"x": PLAIN}))
     await rig.run_until(190)
-    rig.core.is_senior = False
+    rig.core.can_store = False
     await rig.run_until(250)
     (one,) = rig.told.unstored["x"]
     await rig.run_until(600)
     assert rig.told.unstored == {"x": (one,)} and not rig.suspended_s("x")
-    rig.core.is_senior = True
-    await (rig.run_until(605) if keeps_the_watch else rig.watch._hand_over(0))
+    rig.core.can_store, rig.dead = True, set() if keeps_the_watch else {0}
+    await (rig.run_until(605) if keeps_the_watch else rig.watch._look(rig.world.now_us))
+    await rig.watch._hand_over(0)
+    rig.dead = set()
     assert [each.from_us for each in rig.catalog.history("x").suspensions] == [one.from_us]
-    await rig.run_until(615)
+    await rig.run_until(615 if keeps_the_watch else 620)
     assert rig.catalog.history("x").suspensions[0].recovered_us and not rig.told.unstored
+
+
+def told_of_x(rig):
+    """Less its age as a whole, and its restarts."""
+    return msgspec.structs.replace(rig.told, age_s=Watching().age_s, unsettled_s={}, unsettled_by_name={})
 
 
 async def test_a_watch_that_cannot_read_says_so_to_the_owners():
@@ -207,12 +237,10 @@ async def test_a_watch_that_cannot_read_says_so_to_the_owners():
     rig.reads_fail = True
     await rig.catalog.create(plan("x", 0, {"x": PLAIN}))
     await rig.run_until(45)
-    assert rig.told == Watching(
-        failing=frozenset("x"), age_s=rig.told.age_s, unsettled_s=rig.told.unsettled_s
-    )
+    assert told_of_x(rig) == Watching(failing=frozenset("x"), ages_s={"x": 45})
     rig.reads_fail = False
     await rig.run_until(60)
-    assert rig.told == Watching(age_s=rig.told.age_s, unsettled_s=rig.told.unsettled_s)
+    assert told_of_x(rig) == Watching(ages_s={"x": 60})
 
 
 @pytest.mark.parametrize("hangs", [False, True])
@@ -227,7 +255,8 @@ async def test_totals_come_through_a_third_server_when_one_link_is_cut(hangs):
         return msgspec.msgpack.encode([ShardTotals(of or peer.name, 1, 0, {})])
 
     membership = SimpleNamespace(live=lambda: servers, identity=servers[0], name="s1/reader")
-    source = TotalsSource(SimpleNamespace(membership=membership), SimpleNamespace(call=call))
+    transport = SimpleNamespace(call=call, ask=lambda peer, path, body: call(peer, "GET", path, body))
+    source = TotalsSource(SimpleNamespace(membership=membership), transport)
     assert sorted(each.shard for each in await source.of_install(Watching())) == ["s1", "s2", "s3"]
 
 
@@ -258,6 +287,16 @@ async def test_a_new_owner_withholds_treatment_on_the_watchs_own_count_of_restar
     assert not watched.withheld
 
 
+@simulated
+async def test_an_owner_holds_a_count_of_restarts_only_against_its_own_experiment():
+    watched, ages_s = await Watched.start(), {"alpha": 5.0, "beta": 5.0}
+    await watched.run(20, Watching(ages_s=ages_s, unsettled_by_name={"beta": {45: 180}}))
+    assert not watched.withheld
+    await watched.run(3, Watching(ages_s=ages_s, unsettled_by_name={"alpha": {45: 180}}))
+    await watched.run(3, Watching(ages_s={"beta": 999}))
+    assert watched.withheld
+
+
 @pytest.mark.parametrize(("restarting_s", "withheld"), [(200, True), (100, False)])
 @simulated
 async def test_a_restarted_owner_serves_no_treatment_while_the_watch_keeps_starting_afresh(
@@ -266,7 +305,7 @@ async def test_a_restarted_owner_serves_no_treatment_while_the_watch_keeps_start
     watched = await Watched.start()
     store, now_us = watched.core.owned.meta, watched.core.time.now().low_us
     for ago_s in range(restarting_s, -1, -10):
-        watched._process.start(Restarts(store).keep(0, now_us - ago_s * S))
+        watched._process.start(Restarts(store, "alpha").keep(0, now_us - ago_s * S))
         await watched.run(1, None)
     watched._process.run(watched.core.owned.close_all)
     node = await RawClient.connect(watched.world, watched.machine.address)

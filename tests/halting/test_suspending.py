@@ -7,11 +7,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.halting.suspending import Suspender
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History
-from switchback.server.halting.growth import Differences, ShardTotals
+from switchback.server.watch.growth import Differences, Growth, ShardTotals
+from switchback.server.watch.rules.suspending import Suspender
 from tests.schedule.world import T0, S, experiment
 
 PLAIN, LIMITED = Metric("lower"), Metric("lower", halt_above=0.05)
@@ -38,6 +38,7 @@ def live(metric, mean, seconds, requests=lambda *_: 100, clusters=1, every_s=10,
     """Day-long blocks, which begin with treatment in even clusters.
 
     `mean` and `requests` a second take the second, the time on treatment (or None), and the cluster.
+    While `requests` gives None, the cluster sends no report at all.
     """
     weights = {f"c{number:02}": 1.0 for number in range(clusters)}
     usual = {
@@ -52,14 +53,14 @@ def live(metric, mean, seconds, requests=lambda *_: 100, clusters=1, every_s=10,
     run, random = Run(History.begin(plan)), np.random.default_rng(1)
     suspender = Suspender(run.history.versions[0], T0)
     ages_s, unsent = [None] * clusters, np.zeros((clusters, 2))
+    stalled = np.zeros(clusters, bool)
     for second in range(0, seconds, 5):
         for row, name in enumerate(weights):
             off = row % 2 or any(one.covers(name) for one in run.history.suspended(T0 + second * S))
             ages_s[row] = None if off else 0 if ages_s[row] is None else ages_s[row] + 5
-            count, level = (
-                random.poisson(5 * requests(second, ages_s[row], row)),
-                mean(second, ages_s[row], row),
-            )
+            rate = requests(second, ages_s[row], row)
+            count, level = random.poisson(5 * (rate or 0)), mean(second, ages_s[row], row)
+            stalled[row] = rate is None or (second + 5) % every_s
             unsent[row] += count, random.binomial(count, level) if 0 <= level <= 1 else count * level
         run.treated_s += [second] * (ages_s[0] is not None)
         sent = unsent * ((second + 5) % every_s == 0)
@@ -68,7 +69,9 @@ def live(metric, mean, seconds, requests=lambda *_: 100, clusters=1, every_s=10,
         run.ended_s = second + 5
         if second == takeover_s:
             suspender = Suspender(run.history.versions[0], T0 + second * S)
-        suspensions, run.trip = suspender.look(run.history, reading.transpose(2, 0, 1), T0 + run.ended_s * S)
+        suspensions, run.trip = suspender.look(
+            run.history, reading.transpose(2, 0, 1), T0 + run.ended_s * S, stalled=stalled
+        )
         run.history = replace(run.history, suspensions=suspensions)
         if run.trip:
             break
@@ -122,19 +125,60 @@ def test_a_lasting_change_is_suspended_for_under_a_thousand_seconds():
     assert (run.spans_s[0][1] or math.inf) < 1600
 
 
+def test_treatment_does_not_resume_while_no_cluster_reports():
+    run = live(PLAIN, lambda *_: 10, 25_000, lambda second, *_: 0 if 600 <= second < 24_000 else 100)
+    ((_, ended_s),) = run.spans_s
+    assert 24_000 < ended_s < 24_300 and run.history.suspicion() is None
+
+
+def test_a_cluster_that_is_drained_for_good_does_not_keep_its_suspension():
+    run = live(PLAIN, lambda *_: 10, 23_000, lambda at, _, row: 100 * (at < 600 or row > 0), clusters=2)
+    ((began_s, ended_s),) = run.spans_s
+    assert ended_s - began_s == 6 * 3600 and run.history.suspicion() is None
+
+
+def test_a_trial_on_a_cluster_that_reports_nothing_clears_no_suspicion():
+    run = live(PLAIN, melts(1800), 29_000, lambda at, _, row: 100 * (at < 2400 or row > 0), clusters=2)
+    assert run.history.suspicion()
+
+
+def test_a_cluster_that_falls_silent_in_its_harm_clears_no_suspicion():
+    run = live(PLAIN, melts(1800), 29_000, lambda at, _, row: 100 * (at < 1830 or row > 0), clusters=2)
+    assert run.history.suspicion().trip.rule == "twice_as_bad" and run.treated_s[-1] == 28_995
+
+
+def test_a_trial_begins_again_when_its_cluster_reports_again():
+    def until(seconds):
+        def requests(at, _, row):
+            return 100 * (not 2400 <= at < 29_000 or row > 0)
+
+        return live(PLAIN, incident(1800, 1845, 0.5), seconds, requests, clusters=2).history
+
+    assert until(32_000).suspicion() and until(33_500).suspicion() is None
+
+
 def test_treatment_does_not_resume_into_harm_that_came_back_without_it():
     run = live(PLAIN, lambda second, *_: 30 if 600 <= second < 700 or 740 <= second < 2000 else 10, 3000)
     ((_, ended_s),) = run.spans_s
     assert ended_s > 2000 and not run.trip
 
 
-def test_suspensions_that_keep_coming_last_ever_longer():
-    random = np.random.default_rng(3)
-    starts_s = np.cumsum(random.uniform(400, 900, 20))
+def test_harm_that_keeps_returning_beside_an_equal_fault_is_seldom_served():
+    starts_s = np.cumsum(np.random.default_rng(3).uniform(400, 900, 20))
+
+    def errors(at, age_s, _):
+        return (
+            0.2 if any((starts_s <= at) & (at < starts_s + 90)) or (at > 2000 and age_s is not None) else 0.01
+        )
+
+    run = live(LIMITED, errors, 9000)
+    assert run.trip and 5 * sum(second > 2000 for second in run.treated_s) <= 300
+
+
+def test_a_fault_that_keeps_coming_is_suspended_each_time_and_halts_nothing():
+    starts_s = np.cumsum(np.random.default_rng(3).uniform(400, 900, 20))
     run = live(LIMITED, lambda at, *_: 0.2 if any((starts_s <= at) & (at < starts_s + 90)) else 0.01, 9000)
-    lengths_s = [(end_s or math.inf) - start_s for start_s, end_s in run.spans_s]
-    assert len(lengths_s) > 5 and not run.trip
-    assert all(length_s >= 120 << number for number, length_s in enumerate(lengths_s[2:]))
+    assert len(run.spans_s) > 5 and not run.trip
 
 
 def test_harm_that_hides_behind_an_incident_is_tested_again():
@@ -207,6 +251,16 @@ def test_one_recovery_stands_in_the_way_of_shipping_until_treatment_has_outlaste
     assert live(PLAIN, once, 2400).history.suspicion() is None
 
 
+@pytest.mark.parametrize(("last", "stands"), [(0.2, False), (0.6, True)])
+def test_a_harm_like_two_that_were_dismissed_does_not_stand_in_the_way(last, stands):
+    def errors(at, *_):
+        return last if 9000 <= at < 9045 else 0.2 if 600 <= at < 645 or 3000 <= at < 3045 else 0.01
+
+    history = live(PLAIN, errors, 9300).history
+    assert [one.stage for one in history.suspensions] == ["dismissed", "dismissed", "on_trial"]
+    assert bool(history.suspicion()) == stands
+
+
 @pytest.mark.parametrize(
     ("metric", "mean", "changes"),
     [
@@ -244,10 +298,12 @@ def test_growth_adds_up_shards_and_skips_one_that_has_moved():
 
     differences = Differences()
     assert differences.take([totals("a", 1, 0, 10), totals("a/80", 1, 0, 10)]) == {}
-    assert differences.take([totals("a", 1, 4, 30), totals("a/80", 1, 4, 20)]) == {"a": ({"x": (30, 15)}, 4)}
+    assert differences.take([totals("a", 1, 4, 30), totals("a/80", 1, 4, 20)]) == {
+        "a": Growth({"x": (30, 15)}, 4)
+    }
     moved = [totals("a", 1, 8, 40), totals("a/80", 2, 8, 900), totals("a/80", 1, 8, 30)]
-    assert differences.take(moved) == {"a": ({"x": (10, 5)}, 2)}
-    assert differences.take([totals("a", 1, 8, 40)]) == {"a": ({"x": (0, 0)}, 0)}, "its disks are full"
+    assert differences.take(moved) == {"a": Growth({"x": (10, 5)}, 2)}
+    assert differences.take([totals("a", 1, 8, 40)]) == {"a": Growth({"x": (0, 0)}, 0)}, "its disks are full"
 
 
 def test_turning_the_rule_off_lifts_its_suspension():
@@ -281,9 +337,17 @@ def test_after_six_hours_only_the_clusters_that_stay_broken_stay_suspended_until
     run = live(PLAIN, errors, 23_000, clusters=4)
     whole, rest = run.history.suspensions
     assert (whole.clusters, rest.clusters, rest.from_us) == ((), ("c02",), whole.until_us)
-    assert rest.until_us > T0 + 22_300 * S and not rest.evidence and not run.trip
+    assert rest.until_us > T0 + 22_300 * S and not rest.probe.odds and not run.trip
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lasting change looks the same")
-def test_lesser_harm_that_outlasts_six_suspended_hours_does_not_get_its_treatment_back():
-    assert max(live(PLAIN, incident(600, DAY_S, 0.05), 22_400).treated_s) < 700
+@pytest.mark.parametrize("stage", ["withdrawn", "interrupted"])
+def test_a_suspension_lifts_in_time_though_the_watch_keeps_starting_afresh(stage):
+    run = live(LIMITED, incident(600, 630, 0.5), 630)
+    history = replace(run.history, suspensions=(replace(*run.history.suspensions, stage=stage),))
+    calm = np.array([5.0, 500, 500])[:, None, None]
+    for second in range(635, 900, 5):
+        if second % 10 == 5:
+            suspender = Suspender(history.versions[0], T0 + second * S)
+        reading = np.repeat(calm, len(suspender.signals), axis=2)
+        history = replace(history, suspensions=suspender.look(history, reading, T0 + second * S).suspensions)
+    assert history.suspensions[0].until_us

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.halting.verdicts import touched
+from switchback.analysis.verdicts.suspicion import touched
 from switchback.ledger.seal import ExcludedSummary
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import SetAside, Suspension, Trip

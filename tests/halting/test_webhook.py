@@ -67,6 +67,20 @@ async def test_an_event_outlives_the_server_that_claimed_it(world, listener):
     assert len(listener.taken) == 1
 
 
+async def test_an_event_says_when_a_better_treatment_may_ship(listener):
+    catalog, announced = World().server(), Announced()
+    await catalog.create(experiment(), webhook=listener.url)
+    for headline in ("Keep it running.", "Keep it running.", "Ship it.", "Ship it."):
+        announced = announced.after_results(catalog.history("eviction"), T0, "", "better", headline, False)
+    await catalog.halt("eviction")
+    events = announced.after_halt(catalog.history("eviction"), T0).undelivered
+    assert [(e.event, e.may_ship) for e in events] == [
+        ("verdict", False),
+        ("verdict", True),
+        ("halted", False),
+    ]
+
+
 async def test_events_follow_changes_and_have_a_bound(listener):
     catalog = World().server()
     await catalog.create(experiment(), webhook=listener.url)

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.halting.before import Before
-from switchback.analysis.halting.signals import signals_of
+from switchback.server.watch.rules.before import Before
+from switchback.server.watch.rules.signals import signals_of
 from tests.halting.test_suspending import LIMITED, PLAIN, from_second, live
 from tests.halting.watch_rig import Rig, plan
 from tests.ledger.driver import Driver, rows, stamp

@@ -1,15 +1,17 @@
 """The whole harm watch over a real catalog, with a model of the shards' totals and no seals."""
 
 from collections import defaultdict
+from random import Random
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 
 from switchback.errors import UnavailableError
 from switchback.ledger.fold import OPENING_US, add_total, presence_of
 from switchback.schedule.assignment import arms
-from switchback.server.halting.growth import ShardTotals
-from switchback.server.halting.harm_watch import HarmWatch
+from switchback.server.watch.growth import ShardTotals
+from switchback.server.watch.harm_watch import HarmWatch
 from tests.schedule.world import T0, S, World, experiment
 
 DAY_US = 86400 * S
@@ -29,7 +31,7 @@ class Rig:
     """`serve` takes the second, a cluster and its treated experiments, and gives each metric's count and
     mean for one second. They are recorded together, but for those whose names begin with `other`."""
 
-    def __init__(self, serve, clusters="a"):
+    def __init__(self, serve, clusters="a", servers=1):
         self.world, self.second = World(), -60
         self.world.now_us = T0 + self.second * S
         self.catalog = self.world.server()
@@ -39,18 +41,31 @@ class Rig:
         self._sent = {cluster: {} for cluster in clusters}
         self._kinds = set()
         self._openings = {cluster: defaultdict(dict) for cluster in clusters}
-        self.core = SimpleNamespace(
-            is_senior=True,
-            catalog=self.catalog,
-            halts=SimpleNamespace(ask=lambda name, halt: self.trips.setdefault(name, halt.trip)),
-            membership=SimpleNamespace(assignment=SimpleNamespace(owners=dict.fromkeys(clusters))),
-        )
+        self.dead, self.silent = set(), frozenset()
+        """Servers, by number. The first keeps time."""
+        self._cores = [
+            SimpleNamespace(
+                can_store=True,
+                keeps_time=number == 0,
+                is_dealt=lambda name, _=(), number=number: self.dealt_to(name) == number,
+                catalog=self.world.server() if number else self.catalog,
+                halts=SimpleNamespace(ask=lambda name, halt: self.trips.setdefault(name, halt.trip)),
+                membership=SimpleNamespace(assignment=SimpleNamespace(owners=dict.fromkeys(clusters))),
+            )
+            for number in range(servers)
+        ]
+        self.core = self._cores[0]
         self.move_watch()
+
+    def dealt_to(self, name):
+        living = set(range(len(self._cores))) - self.dead
+        return max(living, key=lambda number: Random(f"{number} {name}").random(), default=None)
 
     def move_watch(self):
         """To a server that knows only what is stored."""
         reader = SimpleNamespace(follower=self, seals=self._seals, store=None)
-        self.watch = HarmWatch(self.core, self, reader, self.world.store)
+        self.watches = [HarmWatch(core, self, reader, self.world.store) for core in self._cores]
+        self.watch = self.watches[0]
 
     def suspended_s(self, name):
         return [(one.from_us - T0) / S for one in self.catalog.history(name).suspensions]
@@ -65,10 +80,13 @@ class Rig:
             if self.second % 10 == 0:
                 self._sent = {cluster: dict(totals) for cluster, totals in self._totals.items()}
             if self.second % 5 == 0:
+                for core in self._cores:  # So none knows what another decides at the same look.
+                    await core.catalog.read()
+                for watch in (each for number, each in enumerate(self.watches) if number not in self.dead):
+                    await watch._look(now_us)
+                    await watch._keep_restarts(now_us)
+                    await watch._read_seals(now_us)
                 await self.catalog.read()
-                await self.watch._look(now_us)
-                await self.watch._keep_restarts(now_us)
-                await self.watch._read_seals(now_us)
                 for name, trip in self.trips.items():
                     await self.catalog.halt(name, "", trip)
 
@@ -87,6 +105,9 @@ class Rig:
             )
             for name, sent in self._sent.items()
         ]
+
+    async def seen_before(self, name):
+        return msgspec.json.encode(self.watch._lately.before(self.catalog.history(name)))
 
     async def snapshot(self, *_):
         if self.reads_fail:

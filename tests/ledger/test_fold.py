@@ -58,6 +58,27 @@ def test_a_summary_is_exact(column, from_row):
     assert summary.buckets == Counter(bucket_keys(np.array(valid, np.float64)).tolist())
 
 
+@given(
+    st.sampled_from("fd"),
+    st.integers(3, 18),
+    st.floats(2**-20, 2**20, width=32) | st.floats(width=32) | st.sampled_from([2.0**-127, 2.0**127]),
+    st.sampled_from([1, 300, 9000, 1 << 16]),
+    st.integers(0, 99),
+)
+def test_a_long_column_of_rounded_floats_is_summed_as_its_values_are(letter, kept_bits, least, spread, seed):
+    width, count = WIDTH_BYTES[letter], 1000
+    shift = (23 if letter == "f" else 52) - kept_bits
+    base = int.from_bytes(struct.pack(f">{letter}", least)) >> shift
+    codes = np.random.default_rng(seed).integers(spread, size=count).astype("<u2")
+    values = ((codes.astype(np.uint64) + base) << shift).astype(f"<u{width}").view(f"<{letter}").tolist()
+    sums = Sums(bytes([width]), b"", MAX_MAGNITUDE)
+    sums.add(planes(codes.tobytes(), 2), 0, count, 0, 0, ((0, 0, 0), (16, shift, base)), 1)
+    valid, _, parts, buckets = sums.summary(0, 0)
+    expected = summary_of("d", values)
+    assert (valid, buckets) == (expected.valid, expected.buckets)
+    assert sum(map(Fraction, parts)) == sum(map(Fraction, expected.parts))
+
+
 def test_the_most_rows_still_sum_exactly_and_more_are_refused():
     values = [math.nextafter(2, 0)] * 1023 + [1 + 2**-26 + 2**-52]
     parts = summary_of("d", values, repeats=1 << 16).parts

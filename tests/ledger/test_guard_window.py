@@ -2,7 +2,7 @@
 
 import pytest
 
-from switchback.analysis.panel_parts import PartBuilder
+from switchback.analysis.inputs.panel_parts import PartBuilder
 from switchback.ledger.records import Deliver
 from switchback.ledger.refold import Refold
 from switchback.ledger.seal import CACHE_UNCONFIRMED

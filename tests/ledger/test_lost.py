@@ -1,6 +1,7 @@
 """After a restore, whatever can no longer count is answered late."""
 
 from switchback.ledger.lost import lose
+from switchback.ledger.records import Lost
 from switchback.schedule.changes import create, end_by_restore
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.wire.stamp import Status
@@ -34,3 +35,17 @@ def test_only_what_fell_in_a_lost_block_is_late():
     assert late([stamp(2)], [125, 150]) == {("e", 2): 2}
     assert late([stamp(2, status=Status.HALTED)], [150]) == {}
     assert late([stamp(2, "made-after-the-backup")], [150]) == {("made-after-the-backup", 2): 1}
+
+
+def test_a_gap_drops_its_open_blocks_and_the_next_block_counts():
+    driver = Driver()
+    driver.open(0)
+    driver.at(50).join("a")
+    driver.ledger.apply(Lost("e", 0, 2))
+    assert (driver.ledger.state.unsealed(), driver.ledger.state.opened) == ([], {"e": 1})
+    driver.at(130).open(2)
+    assert [(note.block, note.count) for note in driver.send("a", 120, rows([stamp(1)], [70, 80]))] == [
+        (1, 2)
+    ]
+    assert driver.send("a", 130, rows([stamp(2)], [125])) == []
+    assert sum(driver.ledger.tally("e", 2).confirmed) == 1

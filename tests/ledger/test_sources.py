@@ -5,7 +5,7 @@ from array import array
 import msgspec
 import pytest
 
-from switchback.analysis.absences import Absences, absences_of
+from switchback.analysis.inputs.absences import Absences, absences_of
 from switchback.errors import FormatError
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Join, Leave, Mark, Open, Upgrade
@@ -117,6 +117,14 @@ def test_a_doubt_takes_in_the_ticks_that_a_gauge_s_sample_inside_it_can_fill(tic
     story.report(110, C, CacheReport(tuple(sure)))
     doubts = story.ledger.seal("e", 0).doubts
     assert [((each.from_us - START) / S, (each.to_us - START) / S) for each in doubts] == doubts_s
+
+
+def test_the_clock_s_error_before_a_flip_takes_no_ticks_from_the_kept_window():
+    story, flip_us = Story(washout_s=5), START + 100 * S - 2000
+    story.at(0, Join(C, "cache", "agent", START))
+    story.report(110, A, CacheReport(source=SourceReport(ticks=(START + 50 * S, START + 60 * S, 7 * S))))
+    story.report(110, C, CacheReport((Vouch("e", 1, Arm.CONTROL, START, flip_us),)))
+    assert [each.from_us for each in story.ledger.seal("e", 0).doubts] == [flip_us]
 
 
 def port_that_returns(returns_s):

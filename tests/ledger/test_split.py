@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from switchback.analysis.absences import absences_of
+from switchback.analysis.inputs.absences import absences_of
 from switchback.ledger import merge as merging
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.merge import merge, whole

@@ -1,5 +1,6 @@
 """Forked children that run under their parent's stream."""
 
+import asyncio
 import mmap
 import os
 import signal
@@ -11,6 +12,8 @@ from random import Random
 import pytest
 
 import switchback
+from switchback.clock import SECOND_US
+from switchback.node.parent import Children
 from switchback.node.spool.folder import MemoryFolder
 from switchback.node.spool.page import Shape, Table, definition
 from switchback.node.spool.records import Origin
@@ -20,6 +23,8 @@ from switchback.wire.messages import Ack, Close
 from switchback.wire.stamp import Arm, Status
 from tests.node.processes import python, run
 from tests.waiting import until
+from verification.simulation.clocks import SimulatedClock
+from verification.simulation.loop import simulated
 
 PARENT = """
 import switchback.node.exits, switchback.node.parent, switchback.node.process
@@ -88,6 +93,17 @@ def test_a_child_stops_confirming_when_its_parent_could_not_tell_it_of_a_halt(pl
             assert parent.stdout.readline() == b"[]\n"
         finally:
             parent.send_signal(signal.SIGCONT)
+
+
+@simulated
+async def test_a_parent_is_trusted_all_the_while_it_runs_and_for_under_a_second_more():
+    spool = Spool(MemoryFolder(), Origin("0" * 32, "n", "app", "boot", 0, 0), MIN_SPOOL_BYTES)
+    children = Children(spool, clock := SimulatedClock(), lambda _: None)
+    children.beat()
+    for _ in range(500):
+        await asyncio.sleep(0.01)
+        assert 0 < children.board.trusted_until_us - clock.monotonic_us() < SECOND_US
+    children.stop()
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])

@@ -24,16 +24,17 @@ from switchback.wire.messages import Close
 from tests.node.processes import run
 from tests.waiting import until
 
-# The stand-in server loses answers, so the first ten stay in the log. The next five are only in the page.
+# The first ten stay in the log, though they are answered. The next five are only in the page.
 KILLED = """
 node = switchback.connect("cache-01")
 assert node.wait_ready(90)
+async def stop():
+    node._running.stream.stop()
 for number in range(15):
     node.begin().record(n=number)
     if number == 9:
-        node.flush(0.1)
-        node._running.runtime.loop.call_soon_threadsafe(node._running.stream.stop)
-        time.sleep(0.2)
+        assert node.flush(90)
+        node._running.runtime.run(stop(), 90)
 os.kill(os.getpid(), signal.SIGKILL)
 """
 

@@ -78,5 +78,7 @@ with handler.lock:
 node.begin().record(n=1)
 assert node.flush(30)
 """
-    result = run(PATCHES[library] + program)
-    assert "is not a number" in result.stderr and "Traceback" not in result.stderr
+    # With httpx2 installed, eventlet prints a traceback of its own as it patches, even in an empty program.
+    result = run(PATCHES[library] + "os.write(2, b'PATCHED')" + program)
+    said = result.stderr.partition("PATCHED")[2]
+    assert "is not a number" in said and "Traceback" not in said

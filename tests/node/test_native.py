@@ -263,3 +263,12 @@ def test_a_cycle_through_a_request_is_collected():
     del gate
     gc.collect()
     assert alive() is None
+
+
+@pytest.mark.parametrize("span_ns", [5000, 10**10, 1 << 63])
+def test_rows_sort_by_their_microsecond_and_keep_their_order_within_it(span_ns):
+    random = Random(span_ns)
+    rows = [(number, random.randrange(span_ns)) for number in range(3000)]
+    data = bytearray(b"".join(struct.pack("<qq", *row) for row in rows))
+    _columns.sort_rows(data, 2)
+    assert list(struct.iter_unpack("<qq", data)) == sorted(rows, key=lambda row: row[1] // 1000)

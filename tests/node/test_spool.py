@@ -8,9 +8,11 @@ from array import array
 from decimal import Decimal
 from zlib import crc32
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import astuple
 
 from switchback.clock import SECOND_US
 from switchback.node.spool import recorder
@@ -25,7 +27,7 @@ from switchback.node.spool.page import (
     definition,
     recover_page,
 )
-from switchback.node.spool.records import NewerFormatError, read_cuts
+from switchback.node.spool.records import Cut, NewerFormatError, Origin, Progress, encode_cut, read_cuts
 from switchback.node.spool.slots import Slots, new_owner
 from switchback.wire import _columns
 from switchback.wire.limits import MAX_FRAME_BYTES, MAX_METRICS
@@ -390,8 +392,17 @@ async def test_a_batch_that_rots_on_disk_is_not_sent():
         assert (node.stream.stats().dropped, node.received.gaps) == (1000, 1)
 
 
+def test_0_7_0_leaves_this_release_s_spool_alone_and_its_own_is_read():
+    """It would take a candidate's arm for damage, and skip the record."""
+    origin = Origin("0" * 32, "n", "app", "boot", 1, 2)
+    assert encode_cut(Cut(origin, Progress(), []))[5] > 3
+    body = msgspec.msgpack.encode([astuple(origin)[:7], astuple(Progress(9, unrecorded=()))[:16], []])
+    ((_, cut),) = read_cuts(struct.pack("<5sBII", b"SWCUT", 3, len(body), crc32(body, 3)) + body)
+    assert cut == Cut(origin, Progress(9, unrecorded=()), [])
+
+
 def test_a_newer_format_is_told_from_damage():
-    record = struct.pack("<5sBII", b"SWCUT", 4, 3, crc32(b"new", 4)) + b"new"
+    record = struct.pack("<5sBII", b"SWCUT", 5, 3, crc32(b"new", 5)) + b"new"
     with pytest.raises(NewerFormatError):
         list(read_cuts(record))
     assert not list(read_cuts(record[:-1] + b"!"))

@@ -38,6 +38,10 @@ class Api:
                 response.read().decode(errors="replace"),
             )
 
+    def answer(self, *request):
+        """The same, once it is not 503, on which every client asks again."""
+        return until(lambda: (sent := self.send(*request))[0] != 503 and sent)
+
     def scrape(self):
         status, _, text = self.send("GET", "/metrics")
         assert status == 200, text
@@ -47,7 +51,7 @@ class Api:
 class DescribedApi(Api):
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.document = json.loads(self.send("GET", "/openapi.json")[2])
+        self.document = json.loads(self.answer("GET", "/openapi.json")[2])
         OpenAPIV31SpecValidator(self.document).validate()
         self.operations = {(m.upper(), path) for path, item in self.document["paths"].items() for m in item}
         self.succeeded = set()
@@ -56,7 +60,7 @@ class DescribedApi(Api):
         """The status and the answer, which must fit the description. So must a body that was accepted."""
         operation = self.document["paths"][template][method.lower()]
         path = f"{template.format(**names)}?{query}"
-        status, kind, text = until(lambda: (sent := self.send(method, path, body, token))[0] != 503 and sent)
+        status, kind, text = self.answer(method, path, body, token)
         response = operation["responses"].get(str(status)) or operation["responses"][f"{status // 100}XX"]
         values = [text] if "json" not in kind else [json.loads(line) for line in text.splitlines() if line]
         for value in values:
@@ -99,5 +103,6 @@ def check_names(text, *, agent):
 
     served = ours("\n".join(re.findall(r"^# TYPE (\w+)", text, re.MULTILINE)))
     served |= ours("switchback_cluster_cache_trouble")  # It has a series only while a cache is in trouble.
+    served |= ours("switchback_agent_store_read")  # Only an agent that reads a central store has it.
     assert ours((EXAMPLES / "alerts.yml").read_text()) <= served
     assert ours(DOCS.read_text()) == served

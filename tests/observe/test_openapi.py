@@ -74,7 +74,11 @@ def test_the_server(one_server, tmp_path):
     head = base64.b64decode(snapshot["entries"][HEADS + "a"])
     wanted = msgspec.to_builtins({"segments": [decode_head(head).tail]})
     api.ask("POST", "/v1/backup/segments", json.loads(json.dumps(wanted)))
+    api.ask(
+        "POST", "/v1/backup/chain", json.loads(msgspec.json.encode({"newest": decode_head(head).reports}))
+    )
     api.ask("POST", ROOT + "/edit", {"experiment": experiment | {"blocks": 4002}}, name="e")
+    api.ask("POST", ROOT + "/apply", {"experiment": experiment | {"blocks": 4004}}, name="e")
     incident = {"from_us": 0, "to_us": experiment["start_us"] + 1, "reason": "x"}
     api.ask("POST", ROOT + "/set-aside", incident, name="e")
     assert api.ask("GET", "/v1/totals")[0] == 400
@@ -86,6 +90,7 @@ def test_the_server(one_server, tmp_path):
     api.ask("POST", "/v1/credentials/{id}/rotate", {"sha256": token_hash("two")}, id=issued["id"])
     api.ask("POST", "/v1/credentials/{id}/revoke", id=issued["id"])
     assert api.succeeded == api.operations
+    assert not re.search("/(launch|resume|homes|rebuild|give-up)", " ".join(api.document["paths"]))
 
 
 def test_no_route_of_the_api_goes_undescribed():

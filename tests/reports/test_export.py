@@ -181,7 +181,7 @@ async def test_sound_blocks_are_exported_though_the_newest_chapter_is_lost(store
 async def test_a_block_that_a_restore_lost_stays_held_back(store, a, tmp_path):
     other = history("other", metrics=("secret",)).experiment
     other = msgspec.structs.replace(other, start_us=T0 + 8 * S, block_us=S, blocks=4)
-    span = end_by_restore(History.begin(other), {"a": 2}, T0 + 11 * S).lost_span_us("a")
+    (span,) = end_by_restore(History.begin(other), {"a": 2}, T0 + 11 * S).lost_spans_us("a")
     await a.step(0)
     group = [a.stamp(0)], [9, 10, 11.999999, 12], {"x": range(4), "secret": range(4)}
     await a.step(21, a.batch("s0", 21, group), a.batch("s1", 21))
@@ -201,7 +201,7 @@ async def test_what_a_backup_had_of_a_lost_block_is_exported(store, a, tmp_path,
     scan = msgspec.structs.replace(
         scan, history=end_by_restore(scan.history, {"a": sealed}, T0 + (start + 10) * S)
     )
-    scan = msgspec.structs.replace(scan, lost_spans_us=(scan.history.lost_span_us("a"),))
+    scan = msgspec.structs.replace(scan, lost_spans_us=tuple(scan.history.lost_spans_us("a")))
     last, (*counted, row) = await exported(store, scan, tmp_path)
     assert last == Exported("a", sealed, 8 * sealed + 1, 0) and all(each["tally"] for each in counted)
     assert (row["block"], row["tally"], row["reason"], row["late"]) == (sealed, None, "lost_block", False)

@@ -5,8 +5,8 @@ import tracemalloc
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.panel import Panel
-from switchback.analysis.panel_parts import PartBuilder
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.panel_parts import PartBuilder
 from switchback.analysis.results import results
 from switchback.errors import UnavailableError
 from switchback.schedule.versions import History

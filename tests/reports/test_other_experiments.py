@@ -3,10 +3,15 @@
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 from aiohttp.test_utils import make_mocked_request
+from msgspec.structs import replace
 
-from switchback.server.http import blocks, findings, pages
+from switchback.api.credentials import token_hash
+from switchback.server.catalog.credentials import Credential
+from switchback.server.http import base, blocks, findings, pages
+from switchback.server.http.questions import Question
 from tests.reports.logs import history
 
 ROUTES = {
@@ -17,17 +22,27 @@ ROUTES = {
 
 
 @pytest.mark.parametrize("path", ROUTES)
-async def test_a_route_passes_on_the_neighbours(path):
-    histories = {each.name: each for each in (history("e"), history("f"), history("g", clusters=["far"]))}
-    catalog = SimpleNamespace(histories=histories, history=histories.get)
+@pytest.mark.parametrize(("clusters", "hidden"), [((), set()), (("a", "b"), {"shared"})], ids=["all", "team"])
+async def test_a_route_passes_on_the_neighbours(path, clusters, hidden):
+    """A team's verdict allows for them all, and names only its own. So does a headline that it may read."""
+    all_four = history("e"), history("f"), history("g", clusters=["far"]), history("shared", ["a", "far"])
+    histories = {each.name: each for each in all_four}
+    caller = Credential(sha256=token_hash("ours"), role="reader", clusters=clusters)
+    no_readers = (
+        Credential(sha256=token_hash("app"), role="node", clusters=("a", "b")),
+        replace(caller, clusters=("far",)),
+    )
+    access = SimpleNamespace(credentials=dict(enumerate([caller, *no_readers])))
+    catalog = SimpleNamespace(histories=histories, history=histories.get, access=access)
     reader = SimpleNamespace(analyze=AsyncMock(side_effect=InterruptedError))
     (route,) = (each for each in ROUTES[path](catalog, reader) if getattr(each, "path", "").endswith(path))
     request = make_mocked_request(route.method, "/", match_info={"name": "e"})
-    request.read = AsyncMock(return_value=histories["e"].encode())
+    request[base._CALLER] = caller
+    request.read = AsyncMock(return_value=msgspec.json.encode(Question.of("verdict", histories["e"])))
     with pytest.raises(InterruptedError):
         await route.handler(request)
-    ours, _, others = reader.analyze.call_args.args
-    assert (ours.name, [each.name for each in others]) == ("e", ["f"])
+    ours, _, others, unnamed = reader.analyze.call_args.args
+    assert (ours.name, [each.name for each in others], unnamed) == ("e", ["f", "shared"], hidden)
 
 
 async def test_an_answer_is_worked_out_again_when_the_neighbours_change(reader, a):

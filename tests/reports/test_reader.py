@@ -8,11 +8,25 @@ import pytest
 from blake3 import blake3
 from msgspec.structs import replace
 
-from switchback.analysis.panel import Panel
-from switchback.analysis.panel_parts import PartBuilder
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.panel_parts import PartBuilder
 from switchback.analysis.results import results
 from switchback.errors import UnavailableError
-from switchback.ledger.seal import LateNote, Member, MetricSummary, Missing, Seal
+from switchback.ledger.seal import (
+    Clients,
+    Death,
+    Deaths,
+    Explained,
+    LateNote,
+    Member,
+    MetricSummary,
+    Missing,
+    Outlasting,
+    OutlastingSummary,
+    Requests,
+    Seal,
+    Vanished,
+)
 from switchback.log.chain import HEADS, Head, Reports
 from switchback.log.reports import read_link
 from switchback.schedule.plan import BlockPlan
@@ -350,10 +364,26 @@ def test_the_format_is_raised_when_a_summary_comes_to_hold_something_else():
         seal = Seal(
             "a", own, 0, (1,), (Member("s", "n", "app"),), gaps, counts, {reason: (block,) * 13}, metrics
         )
-        builder.add(seal, seal.digest())
-        lines.append(Line.of(seal))
+        of_a_relay = replace(
+            seal,
+            cluster="b",
+            format=7,
+            missing=tuple(Missing("s", client, 400 * S, 500 * S, "lost") for client in ("c1", "c2")),
+            clients=Clients(2, ("c1", "c2")),
+            deaths=Deaths(1, (Death("s", "c3", 600 * S, 601 * S),), 2),
+            requests=Requests(1300, 7),
+            outlasting=(Outlasting(Arm.TREATMENT, 3, {"x": OutlastingSummary(3, 4.5, (9,), (3,))}),),
+            causes=(Explained("t", 0, 700 * S, "converging"),),
+            units=(("x", "ms"),),
+            own_suspensions=1,
+            vanished=Vanished(5, 4, ()),
+            central=1,
+        )
+        for each in seal, of_a_relay:
+            builder.add(each, each.digest())
+            lines.append(Line.of(each))
     stored = blake3(msgspec.msgpack.encode((builder.build(), lines))).hexdigest(8)
-    assert (SUMMARIES, stored) == ("summaries/5.11", "4d61200f113375f8")
+    assert (SUMMARIES, stored) == ("summaries/5.12", "585b0cdb8a31a0a7")
 
 
 async def test_a_shard_with_no_seals_is_passed_too(meta, store, a):

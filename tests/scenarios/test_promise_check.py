@@ -17,3 +17,23 @@ def test_one_server_keeps_its_promises_and_every_check_notices_a_lie(tmp_path):
     findings, blind = judge(load(tmp_path))
     assert {name: findings[name] for name in UNTIMED.split() if findings[name]} == {}
     assert blind == []
+
+
+def test_relays_keep_their_promises_and_every_check_notices_a_lie(tmp_path):
+    seed, servers, starts = 1, 1, 40
+    done = sandbox.run("verification.promise_check.play", tmp_path, "relays", seed, servers, 0, 0, starts)
+    print(done.stdout)
+    findings, blind = judge(load(tmp_path))
+    untimed = "labels", "no_guessing", "closes", "seals_stay", "results", "pages", "relays_live"
+    assert {name: findings[name] for name in untimed if findings[name]} == {}
+    assert blind == []
+
+
+def test_five_servers_keep_their_promises_while_a_region_is_destroyed(tmp_path):
+    seed, servers = 1, 5
+    done = sandbox.run("verification.promise_check.play", tmp_path, "regions", seed, servers, 0, 0)
+    print(done.stdout)
+    findings, blind = judge(load(tmp_path))
+    untimed = "labels", "no_guessing", "acknowledgements", "crashes", "seals_stay"
+    assert {name: findings[name] for name in untimed if findings[name]} == {}
+    assert blind == []

@@ -41,7 +41,7 @@ def application(world: World, folder: Path, *more: web.RouteDef) -> web.Applicat
 
 
 @contextmanager
-def served(world: World, folder: Path) -> Iterator[ClientConfig]:
+def served(world: World, folder: Path, *more: web.RouteDef) -> Iterator[ClientConfig]:
     authority = certificates.new_authority()
     identity = certificates.issue(authority, "localhost")
     (folder / "server.pem").write_text(identity.certificate + identity.key)
@@ -49,7 +49,7 @@ def served(world: World, folder: Path) -> Iterator[ClientConfig]:
     tls.load_cert_chain(folder / "server.pem")
 
     loop = asyncio.new_event_loop()
-    runner = web.AppRunner(application(world, folder))
+    runner = web.AppRunner(application(world, folder, *more))
     loop.run_until_complete(runner.setup())
     loop.run_until_complete(web.TCPSite(runner, "127.0.0.1", 0, ssl_context=tls).start())
     thread = threading.Thread(target=loop.run_forever)

@@ -111,7 +111,7 @@ async def test_any_server_answers_with_the_latest_write(servers):
         ("/v1/experiments/other/edit", {"experiment": experiment()}, 400, "cannot change"),
         ("/v1/credentials", {"role": "node", "sha256": "0" * 64}, 400, "Name them"),
         ("/v1/credentials", {"role": "node", "sha256": "0" * 64, "clusters": ["a,b"]}, 400, "one at a time"),
-        ("/v1/credentials", {"role": "reader", "sha256": "0" * 64, "clusters": ["a"]}, 400, "Only a node's"),
+        ("/v1/credentials", {"role": "reader", "sha256": "0" * 64, "clusters": ["a b"]}, 400, "no valid"),
         ("/v1/credentials", {"role": "admin", "sha256": FIRST_TOKENS["node"]}, 400, "already belongs"),
         ("/v1/credentials/none/revoke", {}, 404, "No credential"),
         (f"/v1/credentials/{ADMIN}/rotate", {"sha256": FIRST_TOKENS["admin"]}, 400, "already belongs"),
@@ -189,6 +189,27 @@ async def test_a_revoked_token_ends_everywhere_and_for_good(world, servers):
     restarted = world.server(FIRST_TOKENS | {"admin": token_hash("usurper")})
     await restarted.refresh()
     assert not restarted.access.identify(TOKENS["reader"]) and not restarted.access.identify("usurper")
+
+
+async def test_a_teams_admin_does_not_count_as_another_and_keeps_its_clusters_when_rotated(world, ask):
+    team = {"role": "admin", "sha256": token_hash("team"), "clusters": ["a-*"]}
+    await ask("/v1/credentials", team)
+    code, answer = await ask(f"/v1/credentials/{ADMIN}/revoke", {})
+    assert code == 400 and "last admin" in answer["error"]
+    await ask(f"/v1/credentials/{team['sha256'][:12]}/rotate", {"sha256": token_hash("new")})
+    assert (await ask("/v1/credentials", token="new"))[0] == 403
+    stored = msgspec.json.decode(world.store.entries[f"credentials/{token_hash('new')[:12]}"].value)
+    assert stored["format"] != 1, "0.5.0 would take it, and ignore its clusters"
+
+
+async def test_without_a_quorum_a_team_halts_only_what_touches_its_clusters(world, ask):
+    await ask("/v1/experiments", {"experiment": experiment()})
+    for token in "a", "c":
+        await ask("/v1/credentials", {"role": "halt", "sha256": token_hash(token), "clusters": [token]})
+    world.store.down = True
+    for token, name, holds in ("c", "eviction", None), ("a", "unheard-of", None), ("a", "eviction", True):
+        code, answer = await ask(f"/v1/experiments/{name}/halt", {}, token=token)
+        assert (code, answer.get("partial")) == (503, holds)
 
 
 async def test_an_expiring_admin_does_not_count_as_another(ask):

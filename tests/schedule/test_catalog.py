@@ -286,7 +286,7 @@ async def test_a_cluster_takes_only_so_many_experiments(world):
     catalog = world.server()
     for i in range(MAX_EXPERIMENTS):
         await catalog.create(experiment(name=f"e{i}", control={}, treatment={}))
-    with pytest.raises(InputError, match="64 experiments"):
+    with pytest.raises(InputError, match="128 experiments"):
         await catalog.create(experiment())
     await move(world, catalog, T0 + 500 * S)
     assert len(catalog.plans("a", {}, world.now_us)) == 51 * MAX_EXPERIMENTS

@@ -53,25 +53,19 @@ def test_an_experiment_from_create_to_halt(world, run, file):
     assert "Its first 4 blocks" in run("schedule", "eviction").stdout
 
 
-def test_a_keep_raw_of_under_a_day_needs_force_when_it_is_set(run, file):
-    file.write_text(f'keep_raw = "6m"\n{TEXT}')
-    for check in (), ("--check", "--offline"):
-        assert "for good after only 6m" in run("create", *check, file, fails=True).stderr
+@pytest.mark.parametrize("duration", ["14d", "12h"])
+def test_a_keep_raw_that_could_mean_months_is_refused(run, file, duration):
+    text = TEXT.replace('"14d"', f'"{duration}"')
+    file.write_text(f'keep_raw = "6m"\n{text}')
+    for words in ("create",), ("create", "--check", "--offline"), ("create", "--force"):
+        assert "minutes or months" in run(*words, file, fails=True).stderr
     assert "no experiments" in run("list").stdout
-    assert "raw measurements are deleted after 6m" in run("create", "--force", file).stdout
-    file.write_text(f'keep_raw = "6m"\n{TEXT}'.replace('"5m"', '"8m"'))
-    assert "Version 2" in run("edit", file).stdout
-    file.write_text(f'keep_raw = "3m"\n{TEXT}')
-    assert "for good after only 3m" in run("edit", file, fails=True).stderr
-    file.write_text(f'keep_raw = "1d"\n{TEXT}')
-    assert "Version 3" in run("edit", file).stdout
-
-
-def test_a_short_keep_raw_needs_force_when_a_pilot_is_extended(run, file):
-    file.write_text(f'keep_raw = "6m"\n{TEXT}'.replace('"14d"', '"12h"'))
+    file.write_text(f'keep_raw = "6min"\n{text}')
     assert "raw measurements are deleted after 6m" in run("create", file).stdout
-    file.write_text(f'keep_raw = "6m"\n{TEXT}')
-    assert "for good after only 6m" in run("edit", file, fails=True).stderr
+    file.write_text(f'keep_raw = "120 m"\n{text}')
+    assert "minutes or months" in run("edit", file, fails=True).stderr
+    file.write_text(f'keep_raw = "1h"\n{text}')
+    assert "Version 2" in run("edit", file).stdout
 
 
 def test_json_is_alone_on_standard_output(run, file):
@@ -91,7 +85,7 @@ def test_a_large_schedule_is_short_to_read_and_whole_as_json(world, run, file):
     assert len(lines) < 60 and max(map(len, lines)) <= 120
     assert "Block 290 begins at 2027-02-05T00:40:00Z" in lines
 
-    design = parse_experiment(file.read_bytes(), "")[0].design
+    design = parse_experiment(file.read_bytes(), "")[0].newly_laid_out().design
     seeded = {name: "".join("CT"[arm] for arm in arms(design, name, 0, 1008)) for name in design.weights}
     assert json.loads(run("schedule", "eviction", "--json").stdout)["arms"] == seeded
     part = run("schedule", "eviction", "--json", "--cluster", "cache-399", "--from", 1001, "--blocks", 50)

@@ -85,6 +85,9 @@ def test_create_refuses_what_cannot_fit_and_forecasts_what_does(one_server, cli,
         (tmp_path / "e.toml").write_text(f'{head}\nprimary = "m0"\n{fields}\n[metrics]\n{metrics}')
         return cli("create", tmp_path / "e.toml", *options, check=False)
 
+    def status():
+        return json.loads(cli("status", "--json").stdout)
+
     def serve():
         while not stop.wait(0.05):
             for _ in range(100):
@@ -98,15 +101,23 @@ def test_create_refuses_what_cannot_fit_and_forecasts_what_does(one_server, cli,
     serving.start()
     try:
         until(lambda: time.monotonic() > began_s + 3 and node.stats().acknowledged > 1000)
-        disk = json.loads(cli("status", "--json").stdout)["disk"]
+        disk = until(lambda: status()["disk"])  # It has none if the owner is a second late.
         assert 600 < disk["bytes_per_day"] / 86400 / disk["measurements_per_s"] < 750
         refused = create("huge", "730d")
         assert refused.returncode == 1 and "would not fit" in refused.stderr
         assert all(way in refused.stderr for way in ("precision", "keep_raw", "duration", "--force"))
         assert "there is room for" in create("small", "2h").stdout
         assert "would be full at" in create("huge", "730d", "--force").stdout
-        assert any("would be full" in each for each in json.loads(cli("status", "--json").stdout)["problems"])
+        until(lambda: any("would be full" in each for each in status()["problems"]))
     finally:
         stop.set()
         serving.join()
     assert node.close(60)
+
+
+def test_an_experiments_precisions_are_worked_out_once_however_many_shards_it_has(monkeypatch):
+    """With 100 experiments on 600 clusters, `status` held up its server until that was taken for dead."""
+    asked, kept_bits = [], Experiment.kept_bits.fget
+    monkeypatch.setattr(Experiment, "kept_bits", property(lambda one: asked.append(one) or kept_bits(one)))
+    found = outlook(experiment(clusters="ab", precision=0.1))
+    assert found.needs_bytes == pytest.approx(28 * ROUNDED_A_DAY, rel=0.01) and len(asked) == 1

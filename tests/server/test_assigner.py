@@ -22,7 +22,7 @@ class Servers:
 
     def __init__(self, count, owners, streams):
         self.names, self.owners, self.streams = [f"s{n}" for n in range(1, count + 1)], owners, streams
-        self.down = set()
+        self.down, self.zones, self.homes = set(), {}, {}
         self.assignment, self.now_us = Assignment(), 0
         self.assigner = Assigner("s1", starting=False)
 
@@ -37,7 +37,7 @@ class Servers:
         owned = [(s, owner) for s, owner in self.assignment.owners.items() if owner.split("/")[0] == name]
         shards = {shard: self.load(shard, owner, noise()) for shard, owner in owned}
         usual = {"name": name, "since_revision": 9, "has_time": True, "able": True, "at_us": 1, **PLACE}
-        return Heartbeat(loads=shards, owners=tuple(owners), **usual)
+        return Heartbeat(loads=shards, owners=tuple(owners), zone=self.zones.get(name, ""), **usual)
 
     def run(self, seconds=30, noise=lambda: 1.0):
         """Return the moves of each second."""
@@ -46,7 +46,9 @@ class Servers:
             self.now_us += SECOND_US
             last = self.assignment
             heartbeats = {name: self.heartbeat(name, noise) for name in self.names}
-            self.assignment = self.assigner.next(last, heartbeats, self.down, self.streams, self.now_us)
+            self.assignment = self.assigner.next(
+                last, heartbeats, self.down, self.streams, self.now_us, homes=self.homes
+            )
             owners = self.assignment.owners.items()
             rounds.append({s: to for s, to in owners if last.owners.get(s, to) != to})
         return rounds

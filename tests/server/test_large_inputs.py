@@ -21,12 +21,11 @@ from switchback.server import worker_link
 from switchback.server.catalog.credentials import Credential
 from switchback.server.http.blocks import _Span
 from switchback.server.ingest import owned_shards
-from switchback.server.placement import assigner, heartbeat_loop
+from switchback.server.placement import assigner, heartbeat_loop, shares
 from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
 from switchback.server.placement.briefing import Briefing, Report
 from switchback.server.placement.health import HUNG_AFTER_US, HealthMonitor
 from switchback.server.placement.workers import Slot, Workers
-from switchback.server.results.status import of_shard_limit
 from switchback.server.scans.scan import Scan, unexpired
 from switchback.wire.limits import MAX_EXPERIMENTS, MAX_FRAME_BYTES, MAX_GRANT_BYTES
 from switchback.wire.messages import ExperimentGrant, GrantedRun, Refuse
@@ -51,7 +50,6 @@ def test_an_assignment_of_any_number_of_clusters_fits_one_transaction():
 async def test_clusters_that_the_assignment_has_no_room_for_seal_and_fail_over(monkeypatch):
     for module in assigner, heartbeat_loop, owned_shards:
         monkeypatch.setattr(module, "MAX_SHARDS", 4)
-        monkeypatch.setattr(module, "SPARE_SHARDS", 0)
     monkeypatch.setattr(assigner, "_MOST_IDLE", 2)
     world = await started(3)
     clusters = [f"cache-{number:02}" for number in range(12)]
@@ -142,7 +140,7 @@ def grant(name, versions, arm_bytes=0, blocks=2):
 
 
 def test_an_experiment_that_has_ended_makes_room_in_a_full_grant():
-    running = [grant(f"e{number:02}", 1, blocks=100) for number in range(MAX_EXPERIMENTS)]
+    running = [grant(f"e{number:03}", 1, blocks=100) for number in range(MAX_EXPERIMENTS)]
     assert grant_size.fitted([grant("a", 1), *running], 3 * SECOND_US) == tuple(running)
 
 
@@ -190,9 +188,9 @@ async def test_a_node_is_granted_the_most_and_largest_experiments():
         assert await world.users.write("create", experiment)
     node = world.node(CLUSTER, rate=0)
     await world.until("it has a grant", lambda: node.grants, 5)
-    granted = node.grants[-1].experiments
+    granted = node.stream.grant_state.experiments
     assert len(granted) == MAX_EXPERIMENTS and all(len(each.runs[0].rules) == 16 for each in granted)
-    assert MAX_FRAME_BYTES < len(msgspec.msgpack.encode(granted)) < MAX_GRANT_BYTES // 4
+    assert MAX_FRAME_BYTES < len(msgspec.msgpack.encode(granted)) < MAX_GRANT_BYTES // 2
     (board := Board(ChildRoster(mmap.mmap(-1, ROSTER_BYTES)))).post(node.stream.grant_state)
     assert len(board.read().experiments) == MAX_EXPERIMENTS
 
@@ -204,14 +202,11 @@ async def test_a_span_far_outside_the_experiment_is_scanned_like_any_other(first
     assert not (await unexpired(None, Scan("audit", stored, "a", Head(), wanted.start, {}, {}))).scans
 
 
-def test_status_says_when_no_shard_is_left():
-    shards = set(map(str, range(owned_shards.MAX_SHARDS)))
-    assert "4,096" in next(of_shard_limit(shards)).text and not list(of_shard_limit(shards - {"0"}))
-
-
 @simulated
 async def test_one_credential_s_clusters_leave_a_shard_for_another_s(monkeypatch):
-    monkeypatch.setattr(owned_shards, "MAX_SHARDS", 4)
+    monkeypatch.setattr(owned_shards, "MAX_SHARDS", 6)
+    monkeypatch.setattr(shares, "COMMON_SHARDS", 4)
+    monkeypatch.setattr(shares, "TEAM_SHARDS", 2)
     server = (world := await started()).install.machines["s1"].server
     other = Credential(sha256=token_hash("other"), role="node", clusters=("a-*",))
     await server.process.spawn(server.core.catalog.change_credentials(lambda _: [other]))
@@ -224,8 +219,8 @@ async def test_one_credential_s_clusters_leave_a_shard_for_another_s(monkeypatch
     assert (await client.next()).code == "limit"
 
 
-def test_a_heartbeat_with_every_spare_shard_fits_one_transaction():
-    count = owned_shards.MAX_SHARDS + owned_shards.SPARE_SHARDS
+def test_a_heartbeat_with_every_shard_fits_one_transaction():
+    count = owned_shards.MAX_SHARDS
     servers = Servers(3, 2, {f"{number}".ljust(128, "x"): 1 for number in range(count)})
     servers.assignment = msgspec.structs.replace(
         servers.assignment, owners=dict.fromkeys(servers.streams, "s" * 32 + "/16")

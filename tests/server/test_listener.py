@@ -15,9 +15,10 @@ from switchback.deploy.manifest import Manifest
 from switchback.deploy.ports import free_ports
 from switchback.server.door import listener
 from switchback.server.door.listener import Listener
+from switchback.server.door.tls_transport import NodeProtocol
 
 
-class Echo(asyncio.Protocol):
+class Echo(NodeProtocol):
     def __init__(self):
         self.received = bytearray()
         self.lost = asyncio.Event()

@@ -6,7 +6,8 @@ import pytest
 
 from switchback.clock import SECOND_US
 from switchback.node.link.session import Session
-from tests.server.clients import CLUSTER, started
+from switchback.server.ingest.clones import Clones
+from tests.server.clients import CLUSTER, RawClient, started
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
 from verification.simulation.rawlog import Stored
@@ -61,6 +62,20 @@ async def test_a_cut_off_clone_is_named_from_its_last_report_until_it_returns(cl
     assert named_us and healed_us < named_us < healed_us + 5 * SECOND_US
     assert min(whole := seals_that_name_nobody(world, cut_us)) > (healed_us - cut_us) // (2 * SECOND_US)
     assert whole == list(range(whole[0], whole[-1] + 1))
+
+
+@simulated
+async def test_a_door_s_last_node_is_known_to_have_hung_up_whenever_in_a_round_it_does(monkeypatch):
+    monkeypatch.setattr(Clones, "fell_silent", lambda _, sender: silent.append(sender.hello.stream))
+    world, silent = await started(), []
+    for number in range(50):
+        client = await RawClient.join(world)
+        await asyncio.sleep(2 - true_us() / SECOND_US % 1 + number / 100)
+        client.say(client.batch(0))  # The door's next word to the owner must wait a moment.
+        await asyncio.sleep(0.01)
+        client.socket.abort()
+    await asyncio.sleep(3)
+    assert silent == []
 
 
 @simulated

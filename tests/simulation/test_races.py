@@ -66,7 +66,7 @@ BUGS = [
     ("marks", only_the_shards_that_were_known_are_asked),
     ("audit", a_shard_is_taken_to_close_its_part_when_the_block_ends),
 ]
-LIKELY_SEEDS = {a_lone_wall_clock_is_believed_after_a_reboot: [16]}
+LIKELY_SEEDS = {a_lone_wall_clock_is_believed_after_a_reboot: [4, 12]}
 
 
 @pytest.mark.parametrize(("checker", "plant"), BUGS, ids=[plant.__name__ for _, plant in BUGS])

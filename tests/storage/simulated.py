@@ -7,6 +7,7 @@ from collections.abc import Coroutine
 from typing import Any, TypeVar
 
 from switchback.errors import UnavailableError
+from switchback.segments.layout import region_of
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.store import Peer, Ref
 from verification.simulation.disk import SimulatedDisk
@@ -70,6 +71,7 @@ class Install:
     def __init__(self, names: str, seed: int = 0, zones: str = "") -> None:
         """`zones` has a letter for each server."""
         self.zones = dict(zip(names, zones, strict=False))
+        self.homes: set[str] = set()
         self.rng = random.Random(seed)
         self.disks: dict[str, SimulatedDisk] = {}
         self.servers: dict[str, Server] = {}
@@ -86,7 +88,11 @@ class Install:
         return self.servers[name].store
 
     def peers(self) -> list[Peer]:
-        return [Peer(name, name, name not in self.not_live, self.zones.get(name, "")) for name in self.disks]
+        zones = {name: self.zones.get(name, "") for name in self.disks}
+        return [
+            Peer(n, n, n not in self.not_live, zone, region_of(zone) in self.homes)
+            for n, zone in zones.items()
+        ]
 
     def start(self, name: str) -> None:
         self.disks.setdefault(name, SimulatedDisk(self.rng))

@@ -11,8 +11,9 @@ from switchback.errors import UnavailableError
 from switchback.log.policy import Policy
 from switchback.log.retention import RETENTION
 from switchback.metadata.store import Entry, Outcome
+from switchback.segments.layout import Layout
 from switchback.segments.replicated import repair
-from switchback.segments.store import PackGroup
+from switchback.segments.store import PackGroup, Peer
 from tests.storage.simulated import Install
 from verification.simulation.loop import simulated
 
@@ -133,3 +134,17 @@ def test_no_answer_from_before_a_fault_counts(monkeypatch):
         assert await asyncio.wait_for(waiting, 10) == 0
 
     run()
+
+
+@simulated
+async def test_the_removal_of_most_of_a_home_waits_for_no_copy_that_only_it_allows(monkeypatch):
+    install = Install("abcde", zones=["eu/a", "eu/b", "eu/c", "us/a", "ap/a"])
+    install.homes = {"eu"}
+    (ref,) = await install["a"].put("raw", [b"rows"], PackGroup(home="eu"))
+    for name in "bc":
+        install.isolate(name), install.not_live.add(name)
+    bundle, staying = reach(install, Policy, monkeypatch), [Peer(name, name, True) for name in "ade"]
+    await asyncio.wait_for(copies.await_copies(bundle, staying, [], print, Layout.is_safe, {"eu"}), 30)
+    install.remove("b"), install.remove("c")
+    await asyncio.wait_for(copies.await_copies(bundle, staying, [], print), 60)
+    assert install.holders(ref) == "ade"

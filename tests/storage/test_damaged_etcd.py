@@ -102,6 +102,20 @@ async def miss_a_commit(install, bare):
 async def test_a_member_that_missed_a_commit_for_a_damaged_key_serves_nothing_stale(install, bare):
     await miss_a_commit(install, bare)
     assert (await transact(install, read=["shards/b"])).entries["shards/b"].value == b"new"
+    assert (await transact(install, put={"c": b""}, read=["shards/b"])).entries["shards/b"].value == b"new"
+
+
+async def test_a_member_that_has_lost_a_key_s_last_value_confirms_no_commit_of_a_fenced_owner(install, bare):
+    fenced = await transact(install, put={"shards/a": b"old"})
+    claimed = await transact(install, put={"shards/a": b"new"})
+    its_revisions = b"\x10%c\x18%c" % (fenced.revision, claimed.revision)
+    damage(install, bare, "s1", (b"\x0dtest/shards/a" + its_revisions, b"\x0dtest/shardz/a" + its_revisions))
+    async with store(install) as meta:
+        await once_available(meta.transact)
+        with pytest.raises(UnavailableError, match="has other entries"):
+            await meta.transact(expect={"shards/a": fenced.revision}, put={"shards/a": b"fenced"})
+    assert read(install, "s1")["shards/a"] == "fenced"
+    assert (await transact(install, read=["shards/a"])).entries["shards/a"].value == b"new"
 
 
 async def test_it_serves_nothing_stale_while_others_commit_or_a_sound_member_is_down(install, bare):

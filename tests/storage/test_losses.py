@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 
+from switchback.backup.give_up import give_up_in
 from switchback.clock import SECOND_US
 from switchback.log import chain, loss_check, named
 from switchback.log.chain import read_heads
 from switchback.log.loss_check import ANSWER, LossCheck
+from switchback.log.retention import RETENTION
 from switchback.metadata.transaction import checked
 from switchback.segments import pack
 from switchback.segments.replicated import writer
@@ -15,6 +17,7 @@ from tests.server.clients import started
 from tests.storage.test_retention import policy_of, retaining
 from verification.simulation.loop import simulated
 from verification.simulation.rawlog import Stored
+from verification.simulation.rebuilds import Operator, packs_of
 
 
 @pytest.fixture(autouse=True, params=["walked whole", "summarized"])
@@ -196,10 +199,29 @@ async def test_a_walk_reads_only_what_is_newer_than_its_summary(monkeypatch):
     async def expiry():
         return server.store.survey._expiry
 
-    await server.store.survey.look()
-    heads = await read_heads(server.meta)
-    first = await named.find_lost(server.store, server.store.survey, heads, None, expiry)
+    heads, census = await read_heads(server.meta), await server.store.census()
+    first = await named.find_lost(server.store, census, heads, None, expiry)
     assert first.lost_bytes == 0 and len(reads) > 8
     reads.clear()
-    await named.find_lost(server.store, server.store.survey, heads, first.summary, expiry)
+    await named.find_lost(server.store, census, heads, first.summary, expiry)
     assert reads == [first.summary.page, first.summary.heads]
+
+
+@simulated
+async def test_a_loss_that_is_given_up_is_not_believed_and_is_soon_forgotten():
+    async def is_outdated():
+        read = await server.process.spawn(server.meta.transact(read=[ANSWER, RETENTION]))
+        return loss_check.is_loss_outdated(read, read.revision_of(RETENTION))
+
+    world = await with_history(await started(3))
+    name = min(ref.pack for ref in Stored(world.install).logs["a"].refs if ref.pack.startswith("raw"))
+    await restart(world, lambda disk: disk.durable.pop(name, None))
+    await asyncio.sleep(8)
+    server = world.install.machines["s1"].server
+    assert all(said(world)) and not await is_outdated()
+    await server.process.spawn(give_up_in(Operator(server), packs_of(world.install), True, "me"))
+    assert await is_outdated()
+    for machine in world.install.machines.values():
+        await machine.server.store.expire(policy_of(world).expiry)
+    await asyncio.sleep(5)
+    assert said(world) == {0}

@@ -10,6 +10,7 @@ from switchback.errors import RemovedError
 from switchback.metadata import etcd, sqlite
 from switchback.metadata.store import MAX_OPERATIONS, REMOVED, Entry
 from switchback.metadata.transaction import MAX_TRANSACTION_BYTES
+from switchback.metadata.watched_key import WatchedKey
 from tests.storage.etcd_members import Members
 from tests.storage.waiting import once_available
 
@@ -169,3 +170,19 @@ async def test_no_write_of_a_removed_server_commits(members, write, monkeypatch)
         await meta.transact(**write)
     assert await meta.transact(read=["a"]) == last
     await meta.close()
+
+
+async def test_a_watched_key_needs_no_read_until_it_is_written(meta):
+    key = WatchedKey("a")
+    watching = asyncio.create_task(key.run(meta))
+    while key.is_due:
+        with key.reading():
+            await meta.transact(read=["a"])
+    await meta.transact(put={"b": b""})
+    assert not key.is_due
+    with key.reading():  # A write during a read may have come after it.
+        await meta.transact(put={"a": b""})
+        while not key.is_due:
+            await asyncio.sleep(0.01)
+    assert key.is_due
+    watching.cancel()

@@ -119,6 +119,33 @@ async def test_etcd_goes_on_without_its_leader_and_answers_nothing_without_a_quo
                 await meta.transact(**arguments)
 
 
+async def test_a_write_that_died_with_the_leader_is_given_up_once_there_is_another(members, monkeypatch):
+    async with closing(EtcdMeta(members.endpoints, members.tls.calling())) as meta:
+        leader = await once_available(lambda: _leader(meta))
+    async with closing(EtcdMeta([members.endpoints[leader - 1]], members.tls.calling())) as meta:
+        await once_available(meta.transact)
+        monkeypatch.setattr(etcd, "TIMEOUT_S", 60)
+        strike(members.processes[leader], signal.SIGSTOP)
+        try:
+            await meta.transact(put={"a": b""})  # It succeeds only if the election came first.
+        except UnavailableError as error:
+            assert "has chosen a new leader" in str(error)
+        assert (await once_available(lambda: meta.transact(put={"a": b""}))).succeeded
+
+
+async def test_calls_return_to_the_nearest_member_once_it_works_again(members, monkeypatch):
+    monkeypatch.setattr(etcd, "_RETURN_AFTER_S", 0)
+    async with closing(EtcdMeta(members.endpoints, members.tls.calling())) as meta:
+        await once_available(meta.transact)
+        strike(members.processes[0], signal.SIGSTOP)
+        await once_available(meta.transact)
+        assert meta._current
+        members.processes[0].send_signal(signal.SIGCONT)
+        while meta._current:
+            await once_available(meta.transact)
+            await asyncio.sleep(0.05)
+
+
 async def test_etcd_is_not_reached_without_a_client_certificate_or_the_right_authority(members, tmp_path):
     async with closing(EtcdMeta(members.endpoints, members.tls.calling())) as meta:
         await once_available(meta.transact)

@@ -15,8 +15,10 @@ from switchback.config import TLS_NAME
 from switchback.errors import UnavailableError
 from switchback.segments import pack
 from switchback.segments.replicated import repair
-from switchback.segments.replicated.folder import FolderDisk
-from switchback.segments.replicated.https import CHANNEL_FROM_BYTES, ROOT, HttpsTransport
+from switchback.segments.replicated.channel import Channel
+from switchback.segments.replicated.folder import DIRECT_FROM_BYTES, FolderDisk
+from switchback.segments.replicated.https import ROOT, HttpsTransport
+from switchback.segments.replicated.write_buffer import BUFFER_BYTES, open_offered
 from switchback.server.http import peer
 from switchback.service import listener
 from tests.storage.servers import TOKEN, Servers
@@ -130,15 +132,15 @@ async def test_a_bad_call_is_refused_and_stores_nothing(servers, status, method,
     assert servers.files(PACK) == [None]
 
 
-@pytest.fixture
-async def caller(servers):
-    transport = HttpsTransport(servers.tls.calling(), TOKEN)
+@pytest.fixture(params=["a", "another"])
+async def caller(servers, request):
+    transport = HttpsTransport(servers.tls.calling(), TOKEN, home=request.param)
     yield lambda: transport.to(servers.peers["a"])
     await transport.close()
 
 
 def large_frame(offset, fill):
-    return pack.encode(PACK, offset, [fill * CHANNEL_FROM_BYTES])[0]
+    return pack.encode(PACK, offset, [fill * DIRECT_FROM_BYTES])[0]
 
 
 @pytest.mark.parametrize("has_channels", [True, False])
@@ -157,6 +159,36 @@ async def test_large_writes_are_stored_or_refused_one_by_one(servers, caller, mo
     await servers.stop("a")
     with pytest.raises(UnavailableError, match="cannot reach a"):
         await caller().write(PACK, 0, frames[0])
+
+
+async def test_writes_of_any_size_follow_each_other_on_a_channel(servers, caller):
+    await servers.start("a")
+    stored = b""
+    for size in 1, 200_000, BUFFER_BYTES, 5000, 3 << 20, 0:
+        frames, _ = pack.encode(PACK, len(stored), [os.urandom(size)])
+        await caller().write(PACK, len(stored), frames)
+        stored += frames
+    assert servers.files(PACK) == [stored]
+
+
+@pytest.mark.skipif(not hasattr(os, "memfd_create"), reason="this Python cannot share a buffer")
+@pytest.mark.parametrize(("home", "is_sent"), [("a", False), ("another", True)])
+async def test_only_frames_for_another_server_pass_through_a_socket(servers, monkeypatch, home, is_sent):
+    await servers.start("a")
+    sent, send = [], Channel.send
+    monkeypatch.setattr(
+        Channel, "send", lambda self, *messages: (sent.extend(messages), send(self, *messages))
+    )
+    transport, frames = HttpsTransport(servers.tls.calling(), TOKEN, home), large_frame(0, b"a")
+    await transport.write(servers.peers["a"], PACK, 0, frames)
+    await transport.close()
+    assert servers.files(PACK) == [frames] and (frames in sent) == is_sent
+
+
+def test_only_a_buffer_that_is_on_offer_is_opened(tmp_path):
+    with open(tmp_path / "other", "wb") as other:
+        other.truncate(BUFFER_BYTES)
+        assert not any(map(open_offered, ["", "../x", f"{os.getpid()}-{other.fileno()}-{'0' * 32}"]))
 
 
 async def test_a_channel_outlasts_the_ports_limit_on_idle_callers(servers, caller, monkeypatch):
@@ -238,3 +270,10 @@ async def test_neighbouring_writes_of_any_size_and_order_make_one_file(
     rng.shuffle(writes)
     await asyncio.gather(*(disk.write("x", offset, part) for offset, part in writes))
     assert (tmp_path / "x").read_bytes() == b"".join(parts)
+
+
+@pytest.mark.parametrize("offset", [0, 1, 4096, 3_000_001, 4_999_999, 5_000_000, 6_000_001])
+@pytest.mark.parametrize("size", [200_001, 2 << 20, 4_500_000])
+async def test_a_read_from_the_disk_itself_gives_the_same_bytes(tmp_path, offset, size):
+    (tmp_path / "pack").write_bytes(data := random.Random(1).randbytes(5_000_000))
+    assert await FolderDisk(tmp_path).read("pack", offset, size, cached=False) == data[offset : offset + size]

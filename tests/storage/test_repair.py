@@ -433,3 +433,22 @@ async def test_a_write_into_a_file_that_is_being_replaced_does_not_count():
     with pytest.raises(UnavailableError, match="replaced"):
         await writing
     assert not local.copy(ref.pack).good
+
+
+@pytest.mark.parametrize("seed", range(3))
+@simulated
+async def test_a_growing_pack_is_refilled_where_its_writer_writes(seed, monkeypatch):
+    async def write(seconds):
+        for _ in range(4 * seconds):
+            (ref,) = await install.put("a", 1, 100)
+            await asyncio.sleep(0.25)
+        return ref
+
+    monkeypatch.setattr(writer, "PACK_BYTES", 1 << 20)
+    install = Install("abcd", seed)
+    away = install.holders(await write(1))[-1]
+    install.kill(away)
+    missed = await write(70)
+    install.start(away)
+    assert away in install.holders(await write(20))
+    assert away in install.holders(missed)

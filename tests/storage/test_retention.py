@@ -147,6 +147,7 @@ async def test_a_commit_that_stalls_past_its_period_is_stored_again():
 
     writes = []
     world.install.traps["commit.drafted"] = leap
+    await world.until("the idle node reports", lambda: writes, 11, 0.01)
     await asyncio.sleep(3)
     later = [w.value for w in world.install.metadata.writes[writes[0] :] if w.key == "shards/a"]
     assert {pack.period_of(decode_head(value).tail.pack) for value in later} == {7}

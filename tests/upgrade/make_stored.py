@@ -1,11 +1,12 @@
 """Makes a stored-VERSION.tar.gz. Run it with the Python of the release that is to be kept readable.
 
-It holds a killed server's data folder, and what that server answered. No secret goes in: the folder has only
-hashes of tokens, and the one token that is known is TOKEN.
+It holds a killed server's data folder, and what that server answered. From 0.7.0 on it holds a backup too. No
+secret goes in: both have only hashes of tokens, and the one token that is known is TOKEN.
 """
 
 import inspect
 import json
+import os
 import subprocess
 import sys
 import tarfile
@@ -32,6 +33,21 @@ node = switchback.connect("pool", name=name, config=config, spool_dir=spool, on_
 while True:
     node.begin().record(latency_ms=1, hit=1)
     time.sleep(0.05)
+"""
+
+
+EXPORTER = """
+import http.server, time
+class Page(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"# TYPE memory_bytes gauge\\nmemory_bytes %d\\n" % (100 + time.time() % 7))
+    def log_message(self, *_):
+        pass
+server = http.server.HTTPServer(("127.0.0.1", 0), Page)
+print(server.server_port, flush=True)
+server.serve_forever()
 """
 
 
@@ -67,6 +83,35 @@ def start_drivers(client: Client, install: Install, grid: Experiment, spool: Pat
     ]
 
 
+def start_gauged(client: Client, install: Install, grid: Experiment, spool: Path) -> list[subprocess.Popen]:
+    """Each flip leaves a doubt in the guard window, which format 6 widens by the gauge's reach."""
+    metrics = grid.metrics | {"memory": Metric("lower", series="memory_bytes", gauge="sum")}
+    arms = {"control": {"size": 1}, "treatment": {"size": 2}}
+    gauged = replace(grid, name="gauged", weights={"gauges": 1}, metrics=metrics, **arms)
+    client.post("/v1/experiments", {"experiment": gauged})
+    exporter = subprocess.Popen([sys.executable, "-c", EXPORTER], stdout=subprocess.PIPE)
+    scrape = "--scrape", f"http://127.0.0.1:{int(exporter.stdout.readline())}/", "--scrape-every", "500ms"
+    (target := spool.with_name("target")).write_text('{"size": 1}')
+    drive = (
+        "--apply",
+        f"cp /dev/stdin {target}",
+        "--read",
+        f"cat {target}",
+        "--setting",
+        "size",
+        "--poll",
+        "40ms",
+    )
+    return [exporter, command(install, "agent", "--cluster", "gauges", *scrape, *drive, "--state-dir", spool)]
+
+
+def command(install: Install, *arguments: object) -> subprocess.Popen:
+    program = Path(sys.executable).with_name("switchback")
+    return subprocess.Popen(
+        [program, *arguments], env=os.environ | {"SWITCHBACK_CONFIG": install.config_path}
+    )
+
+
 def fill(install: Install, spool: Path) -> dict[str, object]:
     client = Client(install.config)
     client.post("/v1/credentials", {"sha256": token_hash(TOKEN), "role": "admin", "label": "fixture"})
@@ -89,6 +134,7 @@ def fill(install: Install, spool: Path) -> dict[str, object]:
     client.post("/v1/experiments/halted/edit", {"experiment": replace(halted, blocks=200)})
     has_drivers = "shared" in inspect.signature(switchback.connect).parameters
     drivers = start_drivers(client, install, finished, spool) if has_drivers else []
+    gauges = start_gauged(client, install, finished, spool) if seal.LATEST_FORMAT >= 6 else []
     nodes = [switchback.connect(cluster="cache-01", config=install.config, spool_dir=spool) for _ in range(6)]
     time.sleep(6)
     recorded, hits = 0, 0
@@ -103,7 +149,8 @@ def fill(install: Install, spool: Path) -> dict[str, object]:
         time.sleep(0.05)
     assert all(node.flush(30) for node in nodes)
     paths = [f"/v1/experiments/{name}/blocks" for name in ("finished", "halted", "rate", "labelled")]
-    for driver in drivers:
+    paths += ["/v1/experiments/gauged/blocks"] * bool(gauges)
+    for driver in drivers + gauges:
         driver.kill()
         driver.wait()
     answers = {path: client.get(path) for path in [*paths, "/v1/histories", "/v1/credentials"]}
@@ -121,11 +168,14 @@ def main() -> None:
         install.up(1)
         try:
             expected = fill(install, Path(folder, "spool"))
+            assert seal.LATEST_FORMAT < 6 or command(install, "backup", Path(folder, "backup")).wait() == 0
         finally:
             install.kill("s1")
         (install.data("s1") / "expected.json").write_text(json.dumps(expected))
         with tarfile.open(sys.argv[1], "w:gz") as archive:
             archive.add(install.data("s1"), "s1", filter=anonymous)
+            if Path(folder, "backup").exists():
+                archive.add(Path(folder, "backup"), "backup", filter=anonymous)
 
 
 if __name__ == "__main__":

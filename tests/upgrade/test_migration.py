@@ -73,7 +73,7 @@ def test_a_block_that_was_opened_in_format_5_seals_as_it_did_then():
     assert replayed(driver).checkpoint() == driver.ledger.checkpoint()
     seals = (driver.ledger.seal("e", block) for block in (0, 1))
     found = [(each.format, each.driven, each.unasked, each.deaths.unwatched) for each in seals]
-    assert found == [(5, None, 0, 0), (6, ("size",), 1, 1)]
+    assert found == [(5, None, 0, 0), (LATEST_FORMAT, ("size",), 1, 1)]
 
 
 def test_a_cache_that_fell_silent_in_format_5_excludes_no_more_than_it_did_then():

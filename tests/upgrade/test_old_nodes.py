@@ -1,6 +1,6 @@
-"""Nodes of the last release go on reporting to today's servers.
+"""Nodes of earlier releases go on reporting to today's servers.
 
-sdk-0.5.0.tar.gz is a `git archive` of that release: pyproject.toml, sdk/, and the sources of the SDK.
+Each sdk-VERSION.tar.gz is a `git archive` of that release: pyproject.toml, sdk/, and the sources of the SDK.
 """
 
 import json
@@ -40,8 +40,7 @@ arms.treatment.size = 1
 """
 PROGRAM = f"""
 import os, sys, time, switchback
-from switchback.wire import batch
-assert switchback.__file__.startswith(os.getcwd()) and not hasattr(batch, "Death")
+assert switchback.__file__.startswith(os.getcwd())
 nodes = [switchback.connect("abc"[number % 3]) for number in range({NODES})]
 assert all(node.wait_ready(90) for node in nodes)
 
@@ -82,10 +81,8 @@ os.kill(os.getpid(), 9)
 """
 
 
-@pytest.fixture(scope="module")
-def old_sdk(tmp_path_factory):
-    tmp_path = tmp_path_factory.mktemp("old")
-    with tarfile.open(Path(__file__).with_name("sdk-0.5.0.tar.gz")) as archive:
+def built(release, tmp_path):
+    with tarfile.open(Path(__file__).with_name(f"sdk-{release}.tar.gz")) as archive:
         archive.extractall(source := tmp_path / "source", filter="data")
     build = ["wheel", "-q", "--no-deps", "--no-build-isolation", "--no-index", "./sdk"]
     subprocess.run([sys.executable, "-m", "pip", *build], cwd=source, check=True)
@@ -106,8 +103,9 @@ def create(cli, tmp_path, monkeypatch):
 
 
 def test_a_shared_callback_is_kept_on_control_and_a_dead_node_s_spool_is_delivered(
-    old_sdk, one_server, cli, tmp_path, monkeypatch
+    one_server, cli, tmp_path, monkeypatch
 ):
+    old_sdk = built("0.5.0", tmp_path)
     create(cli, tmp_path, monkeypatch)
     client = Client()
 
@@ -136,7 +134,21 @@ def test_a_shared_callback_is_kept_on_control_and_a_dead_node_s_spool_is_deliver
     until(lambda: "on_flip" not in advice())
 
 
-def test_they_report_through_failovers_and_hear_a_halt(old_sdk, three_servers, cli, tmp_path, monkeypatch):
+def test_a_spool_of_the_last_release_is_delivered(one_server, cli, tmp_path, monkeypatch):
+    old_sdk = built("0.7.0", tmp_path)
+    create(cli, tmp_path, monkeypatch)
+    assert subprocess.run([sys.executable, "-c", KILLED], cwd=old_sdk).returncode == -signal.SIGKILL
+    with switchback.connect("b"):
+        client = Client()
+        until(lambda: sum(sum(astuple(each.counts)) for each in sealed_blocks(client, "e")) == ROWS)
+
+
+@pytest.mark.parametrize(("release", "unheard"), [("0.5.0", "abc"), ("0.7.0", "")])
+def test_they_report_through_failovers_and_hear_a_halt(
+    release, unheard, three_servers, cli, tmp_path, monkeypatch
+):
+    """Those of 0.5.0 send no receipt for it."""
+    old_sdk = built(release, tmp_path)
     create(cli, tmp_path, monkeypatch)
     with subprocess.Popen([sys.executable, "-c", PROGRAM], cwd=old_sdk, **PIPES) as app:
 
@@ -154,7 +166,7 @@ def test_they_report_through_failovers_and_hear_a_halt(old_sdk, three_servers, c
         assert acknowledged_once("CONFIRMED") == 3 * NODES * ROWS
         halted = cli("halt", "e", "--json", check=False)
         named = [(each["kind"], each["cluster"]) for each in json.loads(halted.stdout)["exposures"]]
-        assert (halted.returncode, named) == (1, [("nodes", each) for each in "abc"])  # They send no receipt.
+        assert (halted.returncode, named) == (int(bool(unheard)), [("nodes", each) for each in unheard])
         assert acknowledged_once("HALTED") == 3 * NODES * ROWS
     assert app.returncode == 0
 

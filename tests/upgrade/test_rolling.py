@@ -5,11 +5,14 @@ no heed.
 """
 
 import asyncio
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
-from switchback.schedule.experiment import Metric
+from switchback.api.credentials import token_hash
+from switchback.schedule.experiment import Metric, parts_over_time
+from switchback.server.catalog.credentials import TEAM_FORMAT, Credential
 from switchback.server.ingest.owned_shards import OwnedShards
 from switchback.server.placement.formats import UNABLE_FOR_US
 from switchback.server.placement.heartbeat_loop import HeartbeatLoop
@@ -23,13 +26,14 @@ SOME = CLUSTERS[:12]
 class Releases:
     def __init__(self, monkeypatch):
         self.old, self.unable, self.opened_by = {"s1", "s2", "s3"}, set(), set()
+        self.formats = {"reads_format": 3, "writes_format": 0}
         heartbeat, assigns, opens = HeartbeatLoop._heartbeat, HeartbeatLoop._should_assign, OwnedShards._open
 
         def old_heartbeat(loop):
             if loop._membership.name not in self.old:
                 return heartbeat(loop)
             loop._gate.is_open = True
-            made = replace(heartbeat(loop), reads_format=3, writes_format=0)
+            made = replace(heartbeat(loop), **self.formats)
             return replace(made, able=False, owners=()) if made.name in self.unable else made
 
         def old_assigns(loop):
@@ -145,3 +149,42 @@ async def test_an_experiment_that_an_old_server_could_not_load_waits_for_the_upg
     assert not await is_created()
     await releases.restart("s3")
     assert await is_created()
+
+
+@simulated
+async def test_nothing_that_format_6_lacks_is_dealt_or_stored_until_the_upgrade_ends(releases):
+    async def refused(suffix):
+        server = releases.world.install.machines["s1"].server
+        catalog, made = server.core.catalog, partial(releases.world.experiment, block_us=10_000_000)
+        counted = Metric("lower", series="errors", per="asked", counter="added")
+        over_time = replace(counted, gauge="sum", ratio=parts_over_time("value"))
+        arms = {"control": {suffix: 0}, "treatment": {}, "candidates": {"a": {suffix: 1}, "b": {suffix: 2}}}
+        team = Credential(format=TEAM_FORMAT, sha256=token_hash(suffix), role="reader", clusters=("a-*",))
+        writes = {
+            "counter": catalog.create(made(f"c{suffix}", [f"c{suffix}"], metrics={"value": counted})),
+            "gauge": catalog.create(made(f"g{suffix}", [f"g{suffix}"], metrics={"value": over_time})),
+            "candidates": catalog.create(made(f"s{suffix}", SOME, blocks=200, **arms)),
+            "team": catalog.change_credentials(lambda _: [team]),
+        }
+        answers = await server.process.spawn(in_turn(writes.values()))
+        assert all("Finish upgrading s3" in each for each in answers if each), answers
+        return {name for name, answer in zip(writes, answers, strict=True) if answer}
+
+    async def in_turn(writes):
+        answers = await asyncio.gather(*writes, return_exceptions=True)
+        return [str(each) if isinstance(each, Exception) else "" for each in answers]
+
+    def watching():
+        machines = releases.world.install.machines
+        return {name for name, each in machines.items() for e in SOME if each.server.core.is_dealt(e)}
+
+    releases.formats = {"reads_format": 6, "writes_format": 6}
+    await releases.start()
+    await releases.restart("s1", "s2")
+    assert await refused("1") == {"gauge", "candidates", "team"}
+    assert (assignment(releases.world).readers, watching()) == ((), {"s3"})
+    await releases.restart("s3")
+    assert await refused("2") == set()
+    histories = releases.world.install.machines["s1"].server.core.catalog.histories
+    assert ["error" in histories[name].experiment.metrics for name in ("c1", "c2")] == [False, True]
+    assert {*assignment(releases.world).readers} == watching() == {"s1", "s2", "s3"}

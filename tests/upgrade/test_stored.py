@@ -22,7 +22,7 @@ from tests.server.test_workers import until
 from tests.upgrade.make_stored import TOKEN
 from verification.harness.wall_clock import WallClock
 
-RELEASES = "0.1.0", "0.2.0", "0.3.0", "0.3.0-series", "0.4.0", "0.5.0", "0.6.0"
+RELEASES = "0.1.0", "0.2.0", "0.3.0", "0.3.0-series", "0.4.0", "0.5.0", "0.6.0", "0.7.0"
 
 
 def within(old, new):
@@ -78,11 +78,28 @@ def test_a_data_folder_opens_whole(release, age_s, install, cli, tmp_path):
     if driven := expected.get("driven"):  # Its callbacks were killed, one of them long before the rest.
         assert within(driven, client.get("/v1/experiments/driven/blocks")["blocks"][: len(driven)])
         cli("audit", "driven")
+    if "/v1/experiments/gauged/blocks" in expected["answers"]:  # Format 7 widens its doubts otherwise.
+        cli("audit", "gauged")
     if release == "0.5.0":  # No later one has shared callbacks.
         concerns = " ".join(each["text"] for each in client.get("/v1/status")["attention"])
         assert re.search(r"killed[^.]* MAY BE LEFT ON TREATMENT", concerns), concerns
         cli("mark", "pool", "killed", "--gone")
         assert "killed" not in cli("status", check=False).stdout
+    cli("export", "open", tmp_path / "export")
+    rows = sum(pq.read_metadata(file).num_rows for file in (tmp_path / "export" / "raw").rglob("*.parquet"))
+    assert rows == expected["recorded"]
+
+
+def test_a_backup_restores_whole(install, cli, tmp_path):
+    with tarfile.open(Path(__file__).with_name("stored-0.7.0.tar.gz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    expected = json.loads((tmp_path / "s1/expected.json").read_text())
+    cli("restore", tmp_path / "backup", install.folder)
+    client = Client(patience_s=60)
+    for name in "finished", "halted", "rate", "labelled", "gauged":
+        path = f"/v1/experiments/{name}/blocks"
+        assert within(expected["answers"][path], client.get(path)), path
+        cli("audit", name)
     cli("export", "open", tmp_path / "export")
     rows = sum(pq.read_metadata(file).num_rows for file in (tmp_path / "export" / "raw").rglob("*.parquet"))
     assert rows == expected["recorded"]

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from switchback.analysis.amounts import from_to
 from switchback.analysis.report import Check, Interval
+from switchback.analysis.verdicts.amounts import from_to
 from switchback.cli.results import show
 from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import History, SetAside

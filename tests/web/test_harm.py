@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from switchback.analysis.amounts import from_to
 from switchback.analysis.report import MetricResult
+from switchback.analysis.verdicts.amounts import from_to
 from switchback.ledger.seal import Missing
 from switchback.schedule.changes import halt
 from switchback.schedule.experiment import Metric

@@ -5,8 +5,14 @@ from unittest.mock import Mock
 
 from msgspec.structs import replace
 
+from switchback.api.status import ServerStatus
 from switchback.schedule.versions import History
+from switchback.server.catalog.scope import Scope
+from switchback.server.results.halted import of_lost_experiments
+from switchback.server.results.owners import SelfReport
+from switchback.server.results.reach import Reach, Unconfirmed
 from switchback.server.results.status import _problems
+from switchback.server.results.team_view import report_within
 from switchback.web import render
 from tests.web.test_harm import HALTED, SEALED
 from tests.web.worlds import HISTORY, PLAN, view_of, withheld
@@ -32,3 +38,14 @@ def test_a_withheld_run_says_why_it_has_no_breakdown():
     labelled = History.begin(replace(PLAN, labels={"route": ("search",)}))
     assert "There is no breakdown by label" in render.report(view_of(withheld(), labelled))
     assert "There is no breakdown by label" not in render.report(view_of(withheld()))
+
+
+def test_a_team_is_not_told_that_an_experiment_it_may_not_see_was_lost_in_a_restore():
+    catalog = Mock(histories={}, restoration=Mock(at_us=0))
+    catalog.now.return_value = SimpleNamespace(low_us=PLAN.start_us)
+    waiting = [Unconfirmed("app-1", name, 0, True, "") for name in ("shared", "lost")]
+    report = SelfReport(
+        ServerStatus(name="s1", up=True, dir="", pids=[]), reaches=[Reach("a", [], [], 0, [], waiting)]
+    )
+    seen = report_within(report, Scope(("a",)), hidden={"shared"})
+    assert [name for each in of_lost_experiments(catalog, [seen]) for name in each.experiments] == ["lost"]

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.panel import Panel
+from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.results import results
 from switchback.api.blocks import LateStream, Story
 from switchback.api.status import ServerStatus, Status

@@ -2,14 +2,16 @@
 
 from markupsafe import Markup
 from msgspec.structs import replace
+from playwright.sync_api import expect
 
 from switchback.api.status import Concern
 from switchback.metadata.audit_trail import Event
 from switchback.schedule.versions import SetAside
 from switchback.web import render
 from switchback.wording.verdicts import reasons_set_aside
+from tests.analysis.test_counts import dying
 from tests.web.test_report import story_of
-from tests.web.worlds import HISTORY, PLAN, SEALS, view_of, withheld
+from tests.web.worlds import HISTORY, PLAN, SEALS, opened, view_of, withheld
 
 ASIDE = replace(
     HISTORY, set_asides=(SetAside(from_us=0, to_us=1, reason="`db` fell", created_us=0, author=""),)
@@ -60,3 +62,8 @@ def test_only_notices_are_folded_away():
 
 def test_a_withheld_answer_has_no_numbers_in_the_note_on_a_set_aside():
     assert "With every pair, the verdict is `withheld`." in view_of(withheld(), ASIDE).results.notes
+
+
+def test_what_the_run_could_not_see_is_under_the_advice_and_not_folded_away(page, tmp_path):
+    opened(page, view_of([dying(seal, 3) for seal in SEALS]), tmp_path)
+    expect(page.get_by_text("This run cannot rule out that treatment caused up to")).to_be_in_viewport()

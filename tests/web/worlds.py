@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from switchback.analysis.panel import Panel
+from switchback.analysis.inputs.panel import Panel
 from switchback.api.overview import Overview
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES

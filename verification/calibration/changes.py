@@ -219,3 +219,48 @@ def split_blame(arms: Floats, share: Floats, random: np.random.Generator) -> Res
 def creeping(size: float, arms: Floats, share: Floats, random: np.random.Generator) -> Response:
     """For a guardrail. It rises by this share, over two to four hours."""
     return Response(size * lagged(share, random.uniform(2, 4) * HOUR), size)
+
+
+def slowest_taken_back(gain: float, arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """The hardest gain to tell from one that lasts: a shared pool takes exactly all of it, in four hours."""
+    return Response(gain * (lagged(share, 4 * HOUR) - arms), 0.0)
+
+
+def taken_back_by_hours(
+    first: int, last: int, arms: Floats, share: Floats, random: np.random.Generator
+) -> Response:
+    """Exactly all of it goes, evenly between these hours on treatment."""
+    gone = ((_minutes_on(arms) / HOUR - first) / (last - first)).clip(0, 1)
+    return Response(0.015 * (gone - arms), 0.0)
+
+
+def warming_gain(gain: float, arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Each cluster gets there by itself, with a time constant of about two hours."""
+    return Response(-gain * lagged(arms, 2 * HOUR * _each(arms, random)), -gain)
+
+
+def stalls(
+    a_day: float, arms: Floats, share: Floats, random: np.random.Generator, gain: float = 0.02
+) -> Response:
+    """A gain, but the whole fleet stalls for ten minutes so often, which leaves a loss of 1%."""
+    onsets = random.poisson(a_day / (24 * HOUR), arms.shape[1:])
+    stalled = np.convolve(onsets, np.ones(10))[: len(onsets)]
+    return Response(arms * ((gain + 0.01) * 24 * HOUR / (10 * a_day) * stalled - gain), 0.01)
+
+
+def warmed_and_taken_back(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """A cold start that is plain to see, beside an autoscaler that is not."""
+    cold = 0.1 * np.exp(-_minutes_on(arms) / random.uniform(5, 20))
+    return Response(arms * (cold - 0.02) + 0.02 * lagged(share, random.uniform(2, 4) * HOUR), 0.0)
+
+
+def taken_back_at_the_last(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Exactly all of it goes in one step, just within the time to settle."""
+    gain, gone = random.uniform(0.015, 0.04), _minutes_on(arms) > random.uniform(10, 12) * HOUR
+    return Response(gain * (gone - arms), 0.0)
+
+
+def daily_resize(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
+    """Once a day, a job shrinks each cluster that has had three hours to spare. Control grows it at once."""
+    since_the_job = (np.arange(arms.shape[1]) + random.integers(24 * HOUR)) % (24 * HOUR)
+    return Response(0.025 * (_minutes_on(arms) > since_the_job + 3 * HOUR) - 0.02 * arms, 0.005)

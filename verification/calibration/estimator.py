@@ -6,20 +6,24 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from switchback.analysis import planning
-from switchback.analysis.by_label import breakdown
-from switchback.analysis.decision import analyze
-from switchback.analysis.infer_design import infer_design
-from switchback.analysis.neighbours import neighbours_in
-from switchback.analysis.panel import Panel
-from switchback.analysis.quantiles import merge_blocks
-from switchback.analysis.ratios import ratio_series
+from switchback.analysis.candidates.ranking import ranking
+from switchback.analysis.candidates.readings import Readings
+from switchback.analysis.candidates.rule import next_step
+from switchback.analysis.estimates.by_label import breakdown
+from switchback.analysis.estimates.quantiles import merge_blocks
+from switchback.analysis.estimates.ratios import ratio_series
+from switchback.analysis.inputs.infer_design import infer_design
+from switchback.analysis.inputs.neighbours import neighbours_in
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.table import NO_ARM, Begun, Schedule, Series, Table
+from switchback.analysis.plans import planning
 from switchback.analysis.report import Breakdown, Results
 from switchback.analysis.results import results
-from switchback.analysis.table import NO_ARM, Begun, Schedule, Series, Table
+from switchback.analysis.verdicts.decision import analyze
 from switchback.ledger.seal import Seal
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
+from switchback.schedule.screen import Step
 from switchback.schedule.versions import History, SetAside
 from verification.calibration import latency
 from verification.calibration.layout import Floats, Ints
@@ -119,6 +123,17 @@ def by_label(runs: Sequence[Run], running: bool = False) -> Breakdown:
     whole = replace(first, counts=np.sum([run.counts for run in runs], axis=0))
     table = replace(_table(whole), stage="running" if running else "planned_end")
     return breakdown(table, "label", by_value, len(runs))
+
+
+class ScreenReadings(Readings):
+    def step(self, experiment: Experiment, end_block: int, looked_until: int) -> Step | None:
+        assert experiment.screen
+        return next_step(experiment.screen, self, end_block, looked_until)
+
+    def intervals(self, experiment: Experiment, end_block: int) -> dict[str, tuple[float, float]]:
+        """By candidate, as a share of control."""
+        rows = ranking(experiment, self, end_block).candidates
+        return {row.name: (row.relative.low, row.relative.high) for row in rows if row.relative}
 
 
 def planned_pairs(

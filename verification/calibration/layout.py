@@ -64,7 +64,7 @@ def experiment(
         coin=coin,
         hold_us=hold_us,
         settles_within_us=settles_within_us,
-    )
+    ).newly_laid_out()
 
 
 def scheduled_arms(experiment: Experiment) -> Arms:

@@ -84,11 +84,12 @@ class BareEtcd:
         self._peers = {server.name: server.etcd_peer_url for server in servers}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
-    def start(self, *names: str, new: bool = False) -> None:
+    def start(self, *names: str, new: bool = False, flags: Sequence[str] = ()) -> None:
         for name in names:
             bundle, data = self._install.bundle(name), self._install.data(name)
             token = bundle.machine().install if new else ""
             command = [*find_etcd().command(bundle, data, "127.0.0.1", self._peers, token), *self._flags]
+            command += flags
             with bundle.log_file.open("ab") as log:
                 self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, env=self._env)
 

@@ -2,12 +2,12 @@
 
 import math
 from collections.abc import Iterator
-from itertools import product
+from itertools import pairwise, product
 
 import numpy as np
 
 from .diary import Event
-from .plan import CLUSTERS, EXPERIMENTS, HALTED, HASTY, PATIENT, SECOND, STATUSES
+from .plan import ARMS, CLUSTERS, EXPERIMENTS, HALTED, HASTY, PATIENT, SECOND, STATUSES
 from .record import REASONS, TALLIES, Array, Record
 
 Findings = Iterator[str]
@@ -16,6 +16,9 @@ FLEET_ERROR_US = 50_000  # Fleet time against this machine's clock, which is eve
 TIME_ERROR_US = 500_000  # A measurement's time: a node's interval is wide on a busy machine.
 DRIVER_US = 300_000  # A driver vouches from 100 ms after its call, and within its clock's error.
 LONG_SLACK = 33 / 32  # A node rounds a duration up by this much at most.
+FAR_ERROR_US = 150_000  # Half of each of two round trips between regions: to the keeper, and to the last.
+VAGUE_WIDTH_US, FLOORED_BY_US = 200_000, 999
+CUT_WITHIN_US = 5 * SECOND  # A worker flushes at least this often.
 HALT_US = SECOND
 REGISTER_US = 3 * SECOND
 
@@ -31,6 +34,7 @@ def troubled(r: Record, node: Event, since: float, until: float) -> bool:
     for fault in r.of("fault"):
         ended = math.inf if fault["what"] in ("crash", "vanish") else fault["at"] + 5 * SECOND
         ours = fault.get("node") == node["number"] or fault.get("cluster") == node["cluster"]
+        ours |= "relay" in fault and fault["relay"] == node["relay"]
         if ours and fault["since"] < until and ended > since:
             return True
     return False
@@ -69,12 +73,27 @@ def labels(r: Record) -> Findings:
         yield from flag(wrong, r.sent["id"], f"{name}: confirmed, but on_flip had not applied it")
 
 
+def in_lost_block(r: Record, name: str) -> Array:
+    """For each row. Only a restore loses blocks, and `export` gives their rows with no tally."""
+    s = r.stored[name]
+    sealed = [
+        seal["block"] * len(CLUSTERS) + CLUSTERS.index(seal["cluster"]) for seal in r.final[name]["blocks"]
+    ]
+    is_before = s["time"] < max((loss["down"] for loss in r.of("loss")), default=0)
+    return np.asarray(is_before & ~np.isin(s["block"] * len(CLUSTERS) + s["cluster"], sealed))
+
+
 def no_guessing(r: Record) -> Findings:
     """2. Unconfirmed means control and excluded"""
     for name, s in r.stored.items():
         unsure = r.stamp(name, "status") != CONFIRMED
         yield from flag(unsure & (r.stamp(name, "handed") != 0), r.sent["id"], f"{name}: guessed treatment")
-        wrong = unsure[s["sent"]] & ~s["late"] & (s["tally"] != TALLIES.index("excluded"))
+        wrong = (
+            unsure[s["sent"]]
+            & ~s["late"]
+            & ~in_lost_block(r, name)
+            & (s["tally"] != TALLIES.index("excluded"))
+        )
         yield from flag(wrong, s["id"], f"{name}: unconfirmed, but not excluded")
 
 
@@ -151,7 +170,7 @@ def fates(r: Record, names: list[str]) -> tuple[Array, Array]:
         s = r.stored[name]
         late[s["sent"][s["late"]]] = True
         if name != HALTED.name:
-            due = (r.sent["returned"] < ends_us[name]) | (stored_us < ends_us[name])
+            due = (r.sent["returned"] < ends_us[name] - TIME_ERROR_US) | (stored_us < ends_us[name])
             absent |= due & (np.bincount(s["sent"], minlength=len(absent)) == 0)
     return absent, late
 
@@ -192,10 +211,11 @@ def undriven(r: Record, name: str) -> Array:
     and after its last until it has closed in order.
     It is also where a seal names that node as missing, since it may have restored control unheard.
     If the node changed its setting or was unconfirmed in the row's block, it lasts for as long again as the
-    longest request that the cluster confirmed for the block.
+    longest request that the cluster confirmed for the block. Where agents drive targets, it can be any row,
+    and `targets` judges them.
     """
     s, schedule = r.stored[name], r.final[name]["schedule"]
-    found = np.zeros(len(s["time"]), bool)
+    found = np.full(len(s["time"]), "level" in schedule["versions"][0]["experiment"]["control"])
     keys = (s["stamp_block"].clip(0) * len(CLUSTERS) + s["cluster"]).astype(int)
     longest = np.zeros(keys.max(initial=0) + 1)
     np.maximum.at(longest, keys, (s["time"] - r.sent["asked"][s["sent"]]) * (s["stamp_status"] == CONFIRMED))
@@ -241,15 +261,38 @@ def vouching(r: Record) -> Findings:
         yield from flag(wrong, s["id"], f"{name}: not excluded, though node {number} had the other arm")
 
 
+def vague_by_us(r: Record, name: str) -> Array:
+    """For each row, half of the widest interval by which its node may have cut its batch.
+
+    It is 0 unless that was over 0.2 s wide, and a region had been out. A healthy run has no such excuse.
+    """
+    s, intervals = r.stored[name], r.of("interval")
+    found = np.zeros(len(s["time"]))
+    first_out = min((fault["since"] for fault in r.of("fault") if "region" in fault), default=math.inf)
+    for number in {each["node"] for each in intervals}:
+        rows = np.flatnonzero(s["node"] == number)
+        times = s["time"][rows]
+        for held, after in pairwise([*(e for e in intervals if e["node"] == number), {"at": math.inf}]):
+            if held["width_us"] > VAGUE_WIDTH_US and held["at"] > first_out:
+                its = rows[(times > held["at"] - CUT_WITHIN_US) & (times < after["at"] + TIME_ERROR_US)]
+                found[its] = np.maximum(found[its], held["width_us"] // 2 + FLOORED_BY_US)
+    return np.asarray(np.minimum(found, FAR_ERROR_US))
+
+
 def tallies(r: Record) -> Findings:
     """3. Each tally follows from the stamp, and each seal from its measurements"""
     for name, s in r.stored.items():
         schedule = r.final[name]["schedule"]
         length = schedule["block_us"]
         offset = (s["time"] - schedule["start_us"]) % length
-        washed = offset < r.by_version(name, s["block"], "washout_us")
-        washed |= offset >= length - min(SECOND, length // 20)
-        doubted = (s["stamp_status"] == CONFIRMED) & (s["reason"] == CLOCK) & r.lying(s["node"])
+        kept_from, kept_until = (
+            r.by_version(name, s["block"], "washout_us"),
+            length - min(SECOND, length // 20),
+        )
+        inside = np.minimum(offset - kept_from, kept_until - 1 - offset)
+        washed = inside < 0
+        vague = ~washed & (inside < vague_by_us(r, name))
+        doubted = (s["stamp_status"] == CONFIRMED) & (s["reason"] == CLOCK) & (r.lying(s["node"]) | vague)
         reason = np.select(
             [
                 s["late"],
@@ -263,7 +306,8 @@ def tallies(r: Record) -> Findings:
         )
         withdrawn = (reason < 0) & (s["reason"] == REASONS.index("cache_unconfirmed")) & undriven(r, name)
         reason = np.where(withdrawn, s["reason"], reason)
-        tally = np.select([s["late"], reason >= 0, washed], [-1, 2, 1], 0)
+        reason = np.where(lost := in_lost_block(r, name), REASONS.index("lost_block"), reason)
+        tally = np.select([s["late"] | lost, reason >= 0, washed], [-1, 2, 1], 0)
         yield from flag((s["tally"] != tally) | (s["reason"] != reason), s["id"], f"{name}: a wrong tally")
         keys = s["block"] * len(CLUSTERS) + s["cluster"]
         order = np.argsort(keys, kind="stable")
@@ -297,14 +341,14 @@ def agreement(r: Record) -> Findings:
         for what, wrong in (
             ("arm", handed != r.arms(name, cluster, block)),
             ("version", r.stamp(name, "version") != r.versions(name, block)),
-            ("setting", r.stamp(name, "setting") != r.by_version(name, block, "control", name) + handed),
+            ("setting", r.stamp(name, "setting") != r.settings(name, block, handed)),
             ("arm for that moment", ~truly & (later - early < 2) & ~r.lying(r.sent["node"])),
         ):
             wrong &= r.stamp(name, "status") == CONFIRMED
             yield from flag(wrong, r.sent["id"], f"{name}: confirmed with a wrong {what}")
-        for seal in final["blocks"]:
-            arm = final["schedule"]["arms"][seal["cluster"]][seal["block"]]
-            if (seal["arm"][0].upper(), seal["version"]) != (arm, r.versions(name, seal["block"])):
+        places = [(CLUSTERS.index(seal["cluster"]), seal["block"]) for seal in final["blocks"]]
+        for seal, arm in zip(final["blocks"], r.arms(name, *np.array(places).T), strict=True):
+            if (seal["arm"], seal["version"]) != (ARMS[arm], r.versions(name, seal["block"])):
                 yield f"{name} {seal['cluster']}/{seal['block']}: the seal disagrees with the schedule"
 
 
@@ -343,6 +387,7 @@ def nothing_partial(r: Record) -> Findings:
         times = r.sent["finished"].copy()
         times[s["sent"]] = s["time"]
         lacking &= times < max(seal["end_us"] for seal in final["blocks"]) - TIME_ERROR_US
+        lacking &= times > final["schedule"]["start_us"] + FLEET_ERROR_US
         slack = np.full(len(times), TIME_ERROR_US)
         slack[s["sent"]] = 0  # A late measurement's time is known exactly.
         speaker = np.zeros(

@@ -11,6 +11,7 @@ from .clocks_behind import time_goes_on
 from .losing_arm import verdict_halts
 from .plan import CLUSTERS, DEATHS, EXITS, HALTED, HASTY, PATIENT
 from .record import Array, Record
+from .upgrade import upgrades
 from .wholeness import wholeness
 
 Lie = tuple[Callable[[Record], checks.Findings], Any, Any, Any]  # The check, then `holder[key] = value`.
@@ -189,6 +190,16 @@ def lies_about_zones(r: Record) -> Iterator[Lie]:
     yield checks.acknowledgements, s["sent"], (row := _first(s["tally"] == 0)), s["sent"][row] + 1
     yield fleet_checks.zones, (flush := r.of("flush")[0]), "since", flush["at"] - 15_100_000
     yield from wrong_answers(r, fleet_checks.zones)
+
+
+def lies_in_an_upgrade(r: Record) -> Iterator[Lie]:
+    s, final = r.stored[PATIENT.name], r.final[PATIENT.name]
+    yield upgrades, final["blocks"][0], "digest", "0" * 64
+    yield upgrades, (arms := final["schedule"]["arms"]), CLUSTERS[0], arms[CLUSTERS[0]].replace("C", "T")
+    yield upgrades, r.final[HALTED.name]["results"], "effect", 0
+    spooled = np.argmax((s["node"] == 1) * (r.sent["returned"][s["sent"]]))
+    yield checks.crashes, s["sent"], spooled, s["sent"][spooled] - 1
+    yield from wrong_answers(r, upgrades)
 
 
 def lies_on_a_full_disk(r: Record) -> Iterator[Lie]:

@@ -103,8 +103,10 @@ class Guards:
         link = Link(self.servers, self.first)
         link.hello(self.node, "spare")
         self.expect("a sound batch", link.deliver(batch(link.stream, 0, now(), [], now()), 0), ["ack", []])
-        many = [[f"e{i}", 1, 0, 0, 0] for i in range(65)]
-        for what, stamps, padding in (("payload over 2 MiB", [], 2**21), ("65 stamps", many, 0)):
+        many = [[f"e{i}", 1, 0, 0, 0] for i in range(129)]
+        most = batch(link.stream, 1, now(), many[1:], now())
+        self.expect("128 stamps", link.deliver(most, 1), ["ack", []])
+        for what, stamps, padding in (("payload over 2 MiB", [], 2**21), ("129 stamps", many, 0)):
             link = Link(self.servers, self.first)
             link.hello(self.node, "spare")
             data = batch(link.stream, 0, now(), stamps, now(), padding)

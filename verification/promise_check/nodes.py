@@ -53,17 +53,23 @@ class Nodes:
             "leaks": False,  # It discards some requests, never ends others, and notes those left open.
             "plain": False,  # It has no slow requests, and merges no tokens.
             "worse_by": 0,  # What the treatment of `halted` adds to each value.
+            "adds": None,  # What each arm of a screen adds, in the order of ARMS.
+            "program": WORKER,
+            "relay": "",  # The machine whose relay it uses.
+            "applies": False,  # It is an app with a callback.
+            "starts": 0,  # It only starts so many Go processes a second.
             "parent": None,
             "short_lived": False,  # It stands for all the children of `parent`.
         }
 
     def start(self, cluster: str, host: str | None = None, **traits: Any) -> int:
         number = next(self.numbers)
-        spec = {**self.defaults, "cluster": cluster, "number": number, **traits}
+        spec: dict[str, Any] = {**self.defaults, "cluster": cluster, "number": number, **traits}
         spec["seed"] = self.seed * 10_000 + 2 * number
         with open(self.folder / f"node-{number}.log", "wb") as log:
             self.processes[number] = subprocess.Popen(
-                [*network.prefix(host or HOSTS[cluster]), *WORKER, json.dumps(spec)],
+                [*network.prefix(host or HOSTS[cluster]), *spec["program"], json.dumps(spec)],
+                env=os.environ | {"SWITCHBACK_RELAY": spec["relay"] and f"/run/{spec['relay']}"},
                 stderr=log,
                 start_new_session=True,
             )

@@ -6,11 +6,13 @@ from typing import NamedTuple
 
 SECOND = 1_000_000
 CLUSTERS = ("c0", "c1", "c2", "c3")
-ARMS = ("control", "treatment")
+CANDIDATES = ("alpha", "beta", "gamma")
+ARMS = ("control", "treatment", *CANDIDATES)
 STATUSES = ("confirmed", "expired", "clock", "halted", "applying", "apply_failed", "mixed", "suspended")
 DEATHS = ("SIGKILL", "SIGSEGV", "SIGABRT", "raise", "exit 1", "_exit 1", "exit 3", "_exit 3")
 EXITS = ("SIGTERM", "SIGINT", "SIGHUP", "exit 143", "_exit 155", "exec")
 IDS_PER_NODE = 1 << 24
+STARTS = 1000  # Of short jobs, in a second and on all the relays together.
 CREATE_US = 15 * SECOND  # From `create` to the start, which it refuses once that is past.
 ROUGH_TIMES = 3  # The metric `rough` is `value` times this.
 
@@ -68,6 +70,10 @@ EXPERIMENTS = (PATIENT, HASTY, HALTED)
 ROW_HEAD = ("id", "value", "asked", "begun", "finished", "returned")
 ROW_STAMP = ("handed", "version", "block", "arm", "status", "setting", "applied", "foreign")
 ROW_FIELDS = ROW_HEAD + tuple(f"{e.name}.{field}" for e in EXPERIMENTS for field in ROW_STAMP)
+
+# A relay's short job records so many rows, and writes down how it went, again as doubles.
+ROWS_PER_START = 4
+JOB_FIELDS = ("started", "connected", "ended", "is_killed", "is_acknowledged")
 
 
 def now() -> int:

@@ -11,12 +11,12 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from .diary import Diary, Event
-from .plan import ARMS, CLUSTERS, IDS_PER_NODE, ROW_FIELDS, SECOND, STATUSES
+from .plan import ARMS, CLUSTERS, IDS_PER_NODE, JOB_FIELDS, ROW_FIELDS, SECOND, STATUSES
 
 Array = NDArray[Any]
 Columns = dict[str, Array]
 TALLIES = ("included", "washout", "excluded")
-REASONS = (*STATUSES, "no_stamp", "wrong_stamp", "late", "unscheduled", "cache_unconfirmed")
+REASONS = (*STATUSES, "no_stamp", "wrong_stamp", "late", "unscheduled", "cache_unconfirmed", "lost_block")
 
 
 @dataclass
@@ -29,6 +29,7 @@ class Record:
     rosters: dict[tuple[str, str, int], set[str]]
     gone: dict[tuple[str, str, int], set[str]]
     died: dict[tuple[str, str, int], list[Event]]
+    jobs: dict[int, Columns]  # By the node that started them, and then by index.
 
     def of(self, kind: str) -> list[Event]:
         return [event for event in self.events if event["kind"] == kind]
@@ -48,9 +49,24 @@ class Record:
         return slice(*np.searchsorted(self.sent["node"], [node, node + 1]))
 
     def arms(self, name: str, cluster: Array, block: Array) -> Array:
+        """As places in ARMS."""
         rows = self.final[name]["schedule"]["arms"]
-        table = np.array([["CT".index(letter) for letter in rows[c]] for c in CLUSTERS])
+        table = np.array([[self._arm(name, *each) for each in enumerate(rows[c])] for c in CLUSTERS])
         return np.asarray(table[cluster, np.clip(block, 0, table.shape[1] - 1)])
+
+    def _arm(self, name: str, block: int, letter: str) -> int:
+        """In a screen, a digit is a place among that version's candidates, and T is the only one left."""
+        version = self.final[name]["schedule"]["versions"][self.versions(name, np.array(block)) - 1]
+        screen = version["experiment"].get("screen")
+        names = [ARMS[0], *screen["steps"][-1]["running"]] if screen else ARMS[:2]
+        return ARMS.index(names[int(letter) if letter.isdigit() else "CT".index(letter)])
+
+    def settings(self, name: str, block: Array, arm: Array) -> Array:
+        """Of the setting that has the experiment's name. It is NaN for an arm that the version lacks."""
+        experiments = [version["experiment"] for version in self.final[name]["schedule"]["versions"]]
+        by_arm = [each | each.get("candidates", {}) for each in experiments]
+        table = np.array([[each.get(arm, {}).get(name, np.nan) for arm in ARMS] for each in by_arm])
+        return np.asarray(table[self.versions(name, block) - 1, arm])
 
     def versions(self, name: str, block: Array) -> Array:
         firsts = [version["first_block"] for version in self.final[name]["schedule"]["versions"]]
@@ -118,6 +134,9 @@ def _load_stored(folder: Path, name: str, sent: Columns, nodes: dict[int, Event]
             stored["node"][(sent["node"][stored["sent"]] == number) & np.isin(stored["node"], streams)] = (
                 number
             )
+    senders = sent["node"][stored["sent"]]  # A relay's stream does not say which client a row is from.
+    relayed = np.isin(senders, [number for number, node in nodes.items() if node.get("relay")])
+    stored["node"] = np.where(relayed & (stored["node"] < 0), senders, stored["node"])
     return stored
 
 
@@ -139,4 +158,8 @@ def load(folder: Path) -> Record:
     )
     died = {(s["experiment"], s["cluster"], s["block"]): s["died"] or [] for s in seals}
     stored = {name: _load_stored(folder, name, sent, nodes) for name in final if (folder / "export").exists()}
-    return Record(events, nodes, sent, stored, final, rosters, gone, died)
+    tables = {n: np.fromfile(folder / f"jobs-{n}") for n in sorted(nodes) if nodes[n].get("starts")}
+    jobs = {
+        n: dict(zip(JOB_FIELDS, t.reshape(-1, len(JOB_FIELDS)).T, strict=True)) for n, t in tables.items()
+    }
+    return Record(events, nodes, sent, stored, final, rosters, gone, died, jobs)

@@ -1,24 +1,30 @@
 """Judges a record, and prints the figures and the findings."""
 
 from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
 
+from . import candidate_checks as cc
 from . import checks as c
 from . import doctor
 from . import ending_checks as ec
 from . import fleet_checks as fc
 from . import pacing_checks as pc
 from . import read_checks as rc
+from . import region_checks as gc
+from . import relay_checks as yc
 from . import source_checks as sc
 from .checks import troubled
 from .clocks_behind import time_goes_on
 from .losing_arm import verdict_halts
 from .plan import EXPERIMENTS, HALTED
 from .record import REASONS, Record, load
+from .upgrade import upgrades
 from .wholeness import wholeness
 
+Check = Callable[[Record], c.Findings]
 OF_ROWS = (c.labels, c.no_guessing, c.exactly_once, c.tallies, c.agreement)
 UNDER_FAULTS = (
     *(*OF_ROWS, c.leases, c.halts, c.acknowledgements, c.crashes, c.edits, c.nothing_partial, c.patience),
@@ -41,7 +47,13 @@ ON_A_FULL_DISK = (
     fc.way_out,
     c.recovery,
 )
-PARTS = {
+THROUGH_RELAYS = (
+    *(*OF_ROWS, c.halts, c.acknowledgements, rc.seals_stay, rc.results, rc.pages, c.recovery),
+    *(yc.tables_expire, yc.closes, yc.losses_are_named, yc.losses_have_causes, yc.client_deaths),
+    *(yc.first_requests, yc.relays_live),
+)
+NOTHING_LOST = (*OF_ROWS, c.acknowledgements, c.crashes, c.nothing_partial, c.edits, c.recovery)
+PARTS: dict[str, tuple[Sequence[Check], Callable[[Record], Iterator[doctor.Lie]]]] = {
     "faults": (UNDER_FAULTS, doctor.lies),
     "loss": (AFTER_A_LOSS, doctor.lies_after_a_loss),
     "outages": (IN_OUTAGES, doctor.lies_in_outages),
@@ -71,6 +83,13 @@ PARTS = {
     "losing-arm": ((*IN_ANY_FLEET, verdict_halts), doctor.lies_about_a_verdict),
     "wholeness": ((*IN_ANY_FLEET, wholeness), doctor.lies_about_wholeness),
     "zones": ((*IN_ANY_FLEET, fc.zones), doctor.lies_about_zones),
+    "regions": ((*IN_ANY_FLEET, gc.regions, gc.nearness), gc.lies),
+    "relays": (THROUGH_RELAYS, yc.lies),
+    "candidates": (
+        (*NOTHING_LOST, rc.seals_stay, yc.tables_expire, cc.targets, cc.absences, cc.screen),
+        cc.lies,
+    ),
+    "upgrade": ((*NOTHING_LOST, fc.nobody_healthy_is_named, c.patience, upgrades), doctor.lies_in_an_upgrade),
 }
 
 
@@ -91,6 +110,13 @@ def print_figures(r: Record) -> None:
     for trial in r.of("halt_trial"):
         slowest = ", ".join(f"{us / 1000:.0f}" for us in sorted(trial["delays_us"])[-3:])
         print(f"A halt during {trial['during']}: the slowest nodes took {slowest} ms")
+    for number, jobs in r.jobs.items():
+        started, connected = (jobs[field][jobs["connected"] > 0] for field in ("started", "connected"))
+        rate = 1e6 * len(started) / np.ptp(started)
+        print(
+            f"{len(started):,} jobs on {r.nodes[number]['relay']}, {rate:.0f} a second, "
+            f"connected in a median of {np.median(connected - started) / 1000:.1f} ms"
+        )
     for total in r.of("summary"):
         print(total["text"])
     for name, s in r.stored.items():

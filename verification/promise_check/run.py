@@ -49,8 +49,16 @@ def await_seals(servers: Servers) -> None:
 
 
 def collect(servers: Servers, diary: Diary, folder: Path, name: str, **known: object) -> None:
-    servers.ask("export", name, str(folder / "export"), tries=1)
-    answers = {verb: servers.ask(verb, name, tries=1) for verb in ("blocks", "schedule", "results")}
+    def ask(*words: str) -> object:
+        """A first try that fails is a finding. It is tried again, so that the rest can be judged."""
+        try:
+            return servers.ask(*words, tries=1)
+        except RuntimeError as error:
+            diary.note("error", text=str(error))
+            return servers.ask(*words)
+
+    ask("export", name, str(folder / "export"))
+    answers = {verb: ask(verb, name) for verb in ("blocks", "schedule", "results")}
     audit = servers.run("audit", name, "--json")
     diary.note("final", experiment=name, audit=[audit.returncode, audit.stdout[-800:]], **answers | known)
 

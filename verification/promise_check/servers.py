@@ -19,6 +19,9 @@ INGEST, API = 0, 1  # Of a server's five ports.
 
 
 class Servers(servers.Servers):
+    python = Path(sys.executable)
+    """Of the release whose command is used."""
+
     @cached_property
     def api(self) -> Api:
         return Api(self.config, timeout_s=8)
@@ -41,7 +44,7 @@ class Servers(servers.Servers):
         return found
 
     def run(self, *words: str, stdin: str = "") -> subprocess.CompletedProcess[str]:
-        program = Path(sys.executable).with_name("switchback")
+        program = self.python.with_name("switchback")
         command = [str(program), "--config", str(self.config_path), *words]
         return subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=120)
 

@@ -47,5 +47,5 @@ def true_settings(r: Record) -> Findings:
             yield f"block {seal['block']}, of {seal['arm']}, includes requests under another policy: {policy}"
         if policy["count"]:
             arms.add(seal["arm"])
-    if arms != set(ARMS):
+    if arms != set(ARMS[:2]):
         yield f"only {arms} had anything included"

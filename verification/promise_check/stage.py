@@ -11,14 +11,14 @@ import switchback
 from .diary import Diary
 from .faults import Faults
 from .nodes import Nodes
-from .plan import CREATE_US, EXPERIMENTS, SECOND, now, sleep_until
+from .plan import CREATE_US, EXPERIMENTS, SECOND, Experiment, now, sleep_until
 from .readers import start_reading
 from .run import await_seals, collect, together
 from .servers import Servers
 
 
 class Stage:
-    experiments = EXPERIMENTS
+    experiments: tuple[Experiment, ...] = EXPERIMENTS
     seconds = 60
     rate = 400
     start_offset_us = 0
@@ -31,6 +31,9 @@ class Stage:
         """Starts the first nodes, and gives the jobs that then run side by side."""
         raise NotImplementedError
 
+    def texts(self) -> list[str]:
+        return [experiment.toml(self.start, self.seconds, self.seed) for experiment in self.experiments]
+
     def last_looks(self) -> list[Callable[[], object]]:
         """The jobs that run once every block has sealed, and every server has been killed and restarted."""
         return [partial(collect, self.servers, self.diary, self.folder, e.name) for e in self.experiments]
@@ -41,8 +44,7 @@ class Stage:
             self.start_servers()
             self.start = start = now() // SECOND * SECOND + CREATE_US + self.start_offset_us
             end = start + self.seconds * SECOND
-            texts = [experiment.toml(start, self.seconds, self.seed) for experiment in self.experiments]
-            together(self.diary, *(partial(servers.ask, "create", "-", stdin=text) for text in texts))
+            together(self.diary, *(partial(servers.ask, "create", "-", stdin=text) for text in self.texts()))
             sleep_until(start - self.start_offset_us - 7 * SECOND)
             span = start + SECOND // 2, end - SECOND
             self.nodes = Nodes(self.folder, servers.config_path, self.seed, self.rate, *span)

@@ -18,7 +18,7 @@ from .servers import Servers
 
 TRIPPED = Experiment("tripped", 3600, 600, 600, ("t0", "t1"))
 ROUTER = network.gateway(network.NODES)
-EVENT_FIELDS = ["at", "event", "experiment", "id", "text", "trip", "verdict"]
+EVENT_FIELDS = ["at", "event", "experiment", "id", "may_ship", "text", "trip", "verdict"]
 
 
 class Tripwire:

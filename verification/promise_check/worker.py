@@ -24,6 +24,7 @@ from .plan import ARMS, EXPERIMENTS, IDS_PER_NODE, ROUGH_TIMES, ROW_FIELDS, ROW_
 ROW = struct.Struct(f"{len(ROW_FIELDS)}d")
 RETURNED = 8 * ROW_HEAD.index("returned")
 HARMING = ROW_FIELDS.index("halted.handed")
+CHOOSING = [ROW_FIELDS.index(f"{name}.setting") for name in ("hasty", "halted")]
 NAMES = [experiment.name for experiment in EXPERIMENTS]
 TICK_US = 5000
 LOOK_US = 100_000  # At whether it is connected. That excuses nothing, but helps to explain a finding.
@@ -78,9 +79,11 @@ class Worker:
             options["clock"] = WrongClock(spec["skew_us"])
         if spec["lying_clock"]:
             options["clock"] = LyingClock(self.folder / f"lag-{spec['number']}", *spec["slew"])
-        if spec["cache"]:
+        if spec["relay"]:
+            options["name"] = str(spec["number"])
+        if spec["cache"] or spec["applies"]:
             self.applied = dict.fromkeys(NAMES, 0)
-            options.update(role="cache", on_flip=self.apply, shared=False)
+            options.update(role="cache" if spec["cache"] else "app", on_flip=self.apply, shared=False)
         if spec["small_spool"]:
             options["spool_bytes"] = 256 * 1024
         if spec["ending"]:  # A shell's background job, or `nohup`, inherits them as ignored.
@@ -92,9 +95,24 @@ class Worker:
         spool = self.folder / (f"spool-{spec['number']}" if lone else spec["spool"])
         spool.mkdir(exist_ok=True)
         options.update(cluster=spec["cluster"], config=spec["config"], spool_dir=str(spool))
+        if spec.get("region"):
+            self.note_intervals()
+        connect = switchback.connect  # This loads the SDK, which must not delay the birth.
         sleep_until(spec["connect_at"])
-        self.node = switchback.connect(**options)
+        self.node = connect(**options)
         self.crowd = [switchback.connect(**options) for _ in range(spec["crowd"])]
+
+    def note_intervals(self) -> None:
+        """How well it knows fleet time, which the SDK does not show."""
+        from switchback.node.spool.spool import Spool  # Earlier releases run this file too, and lack it.
+
+        see_fix = Spool.see_fix
+
+        def noting(spool: Spool, fix: Any) -> None:
+            self.diary.note("interval", node=self.spec["number"], width_us=fix.then.high_us - fix.then.low_us)
+            see_fix(spool, fix)
+
+        Spool.see_fix = noting  # type: ignore[method-assign,assignment]
 
     def apply(self, experiment: str, arm: str, settings: Any) -> None:
         time.sleep(self.random.random() / 10)
@@ -132,6 +150,8 @@ class Worker:
     def finish(self, request: Any, row: list[float]) -> None:
         value = self.random.uniform(-10, 1000)
         value += self.spec["worse_by"] * row[HARMING]
+        if adds := self.spec["adds"]:
+            value += adds[max(0, *(row[field] for field in CHOOSING))]
         if self.random.random() < 0.001:
             value = self.random.choice([math.nan, math.inf, -math.inf])
         row[0], row[1], row[4] = self.spec["number"] * IDS_PER_NODE + self.count, value, now()

@@ -35,6 +35,8 @@ def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -
     "--races", is_flag=True, help="Race splits with marks, halts and expiry, and reboot with bad clocks."
 )
 @click.option("--zones", is_flag=True, help="Run servers in zones, and destroy, cut off or pause one.")
+@click.option("--regions", is_flag=True, help="Run three regions, and evacuate, cut off or destroy one.")
+@click.option("--rebuild", is_flag=True, help="Lose etcd, and rebuild the install from its packs.")
 def main(
     seeds: range,
     jobs: int,
@@ -44,6 +46,8 @@ def main(
     long: bool,
     races: bool,
     zones: bool,
+    regions: bool,
+    rebuild: bool,
 ) -> None:
     """Run the production code under seeded faults, and check the five promises."""
     began_s = time.monotonic()
@@ -51,7 +55,17 @@ def main(
     failed = []
     with ProcessPoolExecutor(min(jobs, len(seeds))) as pool:
         for result in pool.map(
-            partial(run_seed, trace=trace, crash_at=crash_at, long=long, racing=races, zoned=zones), seeds
+            partial(
+                run_seed,
+                trace=trace,
+                crash_at=crash_at,
+                long=long,
+                racing=races,
+                zoned=zones,
+                regional=regions,
+                rebuilding=rebuild,
+            ),
+            seeds,
         ):
             total.update(result.counts)
             if trace:
@@ -69,7 +83,8 @@ def main(
         f"{total['seals']:,} seals"
     )
     if failed:
-        flags = " --long" * long + " --races" * races + " --zones" * zones
+        flags = " --long" * long + " --races" * races + " --zones" * zones + " --rebuild" * rebuild
+        flags += " --regions" * regions
         raise SystemExit(f"To see why, run it again with --seeds {failed[0]} --trace{flags}")
 
 

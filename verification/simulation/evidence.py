@@ -14,6 +14,7 @@ from switchback.segments.store import Ref
 from switchback.wire.messages import Ack, Grant
 from switchback.wire.stamp import Stamp
 from verification.simulation.clocks import EPOCH_US, true_us
+from verification.simulation.disk import SimulatedDisk
 
 _SLACK_US = 2000
 _SLACK_PPM = 500
@@ -137,6 +138,8 @@ class Evidence:
         """On how many disks each segment had been synced when its put returned."""
         self.zone_syncs: dict[Ref, int] = {}
         """And in how many zones, if there are any."""
+        self.deleted: list[SimulatedDisk] = []
+        """What retention has deleted from each disk."""
         self.counts: Counter[str] = Counter()
         self.trace: list[tuple[int, str]] = []
         self._error: Interval | None = None

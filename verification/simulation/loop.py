@@ -33,6 +33,13 @@ class _Task(asyncio.Task[T]):
         return self._number
 
 
+MOST_TURNS_AT_ONCE = 20_000
+
+
+class LivelockError(RuntimeError):
+    """Tasks keep each other busy, so virtual time would never move on."""
+
+
 class VirtualLoop(asyncio.BaseEventLoop):
     _ready: deque[asyncio.Handle]
 
@@ -48,10 +55,17 @@ class VirtualLoop(asyncio.BaseEventLoop):
         """How many processes are, by machine."""
         self._now_s = 0.0
         self._timers: list[tuple[float, int, asyncio.TimerHandle]] = []
+        self._turns = 0.0, 0
         self._order = itertools.count()
         self.set_task_factory(
             lambda loop, work, **options: _Task(next(self._order), work, loop=loop, **options)
         )
+
+    def _count_turn(self) -> None:
+        at_s, turns = self._turns
+        self._turns = self._now_s, (turns + 1) * (at_s == self._now_s)
+        if self._turns[1] == MOST_TURNS_AT_ONCE:
+            raise LivelockError(f"time has stood still at {at_s:.6f} s")
 
     def time(self) -> float:
         return self._now_s
@@ -80,6 +94,7 @@ class VirtualLoop(asyncio.BaseEventLoop):
                 ready.append(timer)
         while timers and timers[0][0] <= self._now_s:
             ready.append(heapq.heappop(timers)[2])
+        self._count_turn()
         for _ in range(len(ready)):
             handle: Any = ready.popleft()
             if not handle._cancelled:

@@ -10,7 +10,7 @@ from functools import partial
 from random import Random
 from typing import Any, NamedTuple, TypeVar
 
-from switchback.errors import UnavailableError
+from switchback.http_client import RefusedError
 from verification.simulation.loop import Process
 
 T = TypeVar("T")
@@ -38,6 +38,8 @@ class Network:
         self.random = random
         self.counts = counts
         self.latency_s = 0.002
+        self.apart_s: Callable[[str, str], float] = lambda source, target: 0
+        """What distance adds to that, one way."""
         self.costs = Costs()
         self.trouble = 0.0
         """The share of messages that are lost or long delayed."""
@@ -74,7 +76,7 @@ class Network:
         return self.echo > 0 and self.random.random() < self.echo
 
     def send(self, source: str, target: str, arrive: Callable[[], object], *, reliable: bool = False) -> None:
-        delay_s = self.latency_s * self.random.uniform(0.05, 1)
+        delay_s = self.latency_s * self.random.uniform(0.05, 1) + self.apart_s(source, target)
         if not reliable and (self.troubled(0.5) or (self.blocked(source, target) and self._coin())):
             self.counts["message.lost"] += 1
             return
@@ -105,7 +107,7 @@ class Network:
             self.send(callee.place, caller.place, partial(settle, answer, result))
 
         def refused() -> T:
-            raise UnavailableError(f"{callee.place} closed the connection")
+            raise RefusedError(f"{callee.place} closed the connection")
 
         def finished(task: asyncio.Task[T]) -> None:
             if not task.cancelled():
@@ -139,7 +141,9 @@ class Network:
                 await asyncio.sleep(_CONNECT_TIMEOUT_S - _RETRANSMIT_S)
                 raise TimeoutError
         listener = self.listeners.get(address)
-        await asyncio.sleep(4 * self.latency_s * self.random.uniform(0.05, 1))
+        await asyncio.sleep(
+            4 * self.latency_s * self.random.uniform(0.05, 1) + 4 * self.apart_s(caller.place, there)
+        )
         if listener is None:
             raise ConnectionRefusedError
         server, protocol = listener

@@ -312,7 +312,14 @@ class Node:
         random = Random(self.random.getrandbits(64))
         cluster, name = self.client.cluster, self.client.name
         return LinkConfig(
-            cluster, TOKEN, self.install.addresses, connect, self.clock, random, place=lambda: name
+            cluster,
+            TOKEN,
+            self.install.addresses,
+            connect,
+            self.clock,
+            random,
+            place=lambda: name,
+            regions=self.install.regions,
         )
 
     async def _apply(self, experiment: str, arm: str, settings: dict[str, Any]) -> None:

@@ -32,6 +32,11 @@ class Row(NamedTuple):
     clock_in_doubt: bool = False
     is_counted: bool = False
     """Its batch says how many requests are unrecorded."""
+    only_for: tuple[str, ...] = ()
+
+
+def distrusts(sent: Row | Deliver, experiment: str) -> bool:
+    return sent.clock_in_doubt and experiment in (sent.only_for or [experiment])
 
 
 class Logged(NamedTuple):
@@ -100,7 +105,7 @@ class Stored:
 
     def __init__(self, install: Install) -> None:
         self.copies_needed = install.copies_needed
-        self._disks = [machine.disk for machine in install.machines.values()]
+        self._disks = [machine.disk for machine in install.machines.values()] + install.evidence.deleted
         self._sent = {identity(data): data for data in install.evidence.sent}
         self.histories: dict[str, list[tuple[int, History]]] = {}
         """Every value that each experiment's key has had, and from when."""
@@ -141,7 +146,10 @@ class Stored:
                         batch = msgspec.msgpack.decode(sent, type=Batch)
                         log.only_totalled += rows_of(batch, position, record.shift_us, step.at_us)
                     rows = rows_of(batch, position, record.shift_us, step.at_us)
-                    log.rows += (row._replace(clock_in_doubt=record.clock_in_doubt) for row in rows)
+                    log.rows += (
+                        row._replace(clock_in_doubt=record.clock_in_doubt, only_for=record.only_for)
+                        for row in rows
+                    )
                 elif isinstance(record, Join) and record.role == "agent":
                     log.agents.add(record.stream)
                 elif isinstance(record, Open):
@@ -157,13 +165,16 @@ class Stored:
         return log
 
     def _read_shard(self, start: str, heads: list[Written], log: Log) -> list[Commit]:
-        """Its commits, oldest first. Its reports go straight to `log`."""
-        written = {each.head.tail: each for each in reversed(heads) if each.head.tail}
+        """Its commits, oldest first. Its reports go straight to `log`.
+
+        A commit goes by its digest, since a put can store it twice, and a rebuild takes either.
+        """
+        written = {each.head.tail.digest: each for each in reversed(heads) if each.head.tail}
         commits, each = [], heads[-1]
         ref = heads[-1].head.tail
         while ref and (data := self._read(ref, log)):
             segment = msgspec.msgpack.decode(data, type=Segment)
-            each = written.pop(ref, each._replace(at_us=0))
+            each = written.pop(ref.digest, each._replace(at_us=0))
             commits.append(Commit(each.order, each.at_us, start, segment.step))
             ref = segment.previous
         log.broken += [

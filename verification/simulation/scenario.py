@@ -17,8 +17,9 @@ from switchback.clock import SECOND_US
 from switchback.log import archive, chain
 from switchback.schedule.experiment import DEFAULT_LEASE_US, DEFAULT_MISSING_AFTER_US, Experiment, Metric
 from switchback.segments.replicated import repair, writer
+from switchback.server.catalog import copies
 from switchback.server.ingest import limits
-from verification.simulation import audits, checkers, races, zones
+from verification.simulation import audits, checkers, races, rebuilds, regions, zones
 from verification.simulation.clocks import EPOCH_US, true_us
 from verification.simulation.evidence import Evidence
 from verification.simulation.faults import Faults
@@ -54,23 +55,40 @@ def run_seed(
     long: bool = False,
     racing: bool = False,
     zoned: bool = False,
+    rebuilding: bool = False,
+    regional: bool = False,
 ) -> Result:
     """`crash_at` is a step at which servers keep dying, on top of the seed's own faults."""
     gc.collect()
     with patch.object(logging, "lastResort", logging.NullHandler()):  # Nodes warn while the loop unwinds.
-        return simulate(_run(seed, trace, crash_at, long, racing, zoned))
+        return simulate(_run(seed, trace, crash_at, long, racing, zoned, rebuilding, regional))
 
 
-async def _run(seed: int, trace: bool, crash_at: str | None, long: bool, racing: bool, zoned: bool) -> Result:
-    layout = zones.LAYOUTS[seed % len(zones.LAYOUTS)] if zoned else ""
+async def _run(
+    seed: int,
+    trace: bool,
+    crash_at: str | None,
+    long: bool,
+    racing: bool,
+    zoned: bool,
+    rebuilding: bool,
+    regional: bool,
+) -> Result:
+    layout = regions.ZONES if regional else zones.LAYOUTS[seed % len(zones.LAYOUTS)] if zoned else ""
     servers = (3, 1)[seed % 4 == 0] if racing else (3, 3, 3, 1, 3, 3, 3, 3, 3, 5)[seed % 10]
     world = World(seed, len(layout) or servers, layout)
     evidence, failures = world.evidence, {}
     small = races.SMALL_LIMITS if racing else _long_limits(seed) if long else _small_limits(world)
+    if rebuilding:
+        small = [*small, (copies, "HEADS_EVERY_S", world.random.choice([2, 7, copies.HEADS_EVERY_S]))]
     with _patched(world, small), _logs(evidence, trace):
         try:
             if zoned and seed % 4:  # The rest of its seeds are ordinary storms, in zones.
                 await zones.lose_a_zone(world)
+            elif regional:
+                await regions.lose_a_region(world, with_homes=seed % 2 == 0)
+            elif rebuilding:
+                await rebuilds.lose_etcd(world)
             else:
                 await (
                     races.races(world) if racing else long_storm(world) if long else _storm(world, crash_at)

@@ -16,6 +16,8 @@ from switchback.log.chain import HEADS, Chapter, Reports, SealParts
 from switchback.log.loss_check import LossCheck
 from switchback.log.parts import parts_in
 from switchback.metadata.transaction import Transaction
+from switchback.segments.layout import region_of
+from switchback.segments.pack import home_of
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.replicated.transport import Replica
@@ -61,9 +63,9 @@ class Install:
     """Of each server."""
 
     def __init__(
-        self, servers: int, random: Random, network: Network, evidence: Evidence, zones: str = ""
+        self, servers: int, random: Random, network: Network, evidence: Evidence, zones: Sequence[str] = ""
     ) -> None:
-        """`zones` has a letter for each server. With zones, the servers also check their logs for losses."""
+        """`zones` has one for each server. With zones, the servers also check their logs for losses."""
         self.zones = zones
         self.random = random
         self.network = network
@@ -79,14 +81,22 @@ class Install:
         """In progress, each with the count of damages when it began."""
         self.stored: dict[Ref, int] = {}
         """The same count, for those that have returned."""
-        self.machines = {f"s{n}": Machine(self, f"s{n}", zones[n - 1 : n]) for n in range(1, servers + 1)}
+        self.machines = {
+            f"s{n}": Machine(self, f"s{n}", zones[n - 1] if zones else "") for n in range(1, servers + 1)
+        }
         self.addresses = [machine.address for machine in self.machines.values()]
+        self.regions = {machine.address: region_of(machine.zone) for machine in self.machines.values()}
 
     def copies(self, ref: Ref) -> int:
         return sum(machine.disk.holds(ref) for machine in self.machines.values())
 
     def zones_with(self, ref: Ref) -> int:
         return len({machine.zone for machine in self.machines.values() if machine.disk.holds(ref)})
+
+    def spread_of(self, ref: Ref) -> int:
+        """Over how many regions its copies are. Or how many zones, if it has a home, or there are none."""
+        regions = {region_of(machine.zone) for machine in self.machines.values() if machine.disk.holds(ref)}
+        return len(regions) if any(regions) and not home_of(ref.pack) else self.zones_with(ref)
 
     def assigner(self) -> "Machine | None":
         entry = self.metadata.entries.get(ASSIGNMENT)
@@ -159,10 +169,14 @@ class Server:
             slots,
             self._start_worker,
         )
+        self.core.tell_of_inventories(self.store)
         machine.disk.on_sync = self._synced
         self._tasks = [self.process.spawn(self.core.run()), self.process.spawn(self.store.run())]
         if install.zones:
-            self._tasks.append(self.process.spawn(LossCheck(self.meta, self.store, membership.peers).run()))
+            check = LossCheck(
+                self.meta, self.store, membership.peers, lambda: self.core.catalog.restoration.is_restored
+            )
+            self._tasks.append(self.process.spawn(check.run()))
         for task in self._tasks:
             self.process.watch(task)
 
@@ -268,7 +282,7 @@ class Server:
             install.stored[ref] = damages
             install.evidence.syncs[ref] = install.copies(ref) + install.damages - damages
             if install.zones:
-                install.evidence.zone_syncs[ref] = install.zones_with(ref) + install.damages - damages
+                install.evidence.zone_syncs[ref] = install.spread_of(ref) + install.damages - damages
         return refs
 
     async def get(self, ref: Ref, *, store: SegmentStore | None = None) -> bytes:

@@ -61,6 +61,9 @@ class SimulatedDoor(SimulatedWorker):
     def waiting_tags(self) -> tuple[int, ...] | None:
         return None
 
+    def read_round(self) -> None:
+        """Every message is read as it comes."""
+
     def urgently(self, work: Callable[[], None]) -> None:
         work()
 

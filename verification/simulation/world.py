@@ -1,7 +1,7 @@
 """An install, its nodes and its users, and what must come true once every fault has ended."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from random import Random
 from typing import Any
 
@@ -29,7 +29,7 @@ class StuckError(Exception):
 
 
 class World:
-    def __init__(self, seed: int, servers: int = 3, zones: str = "") -> None:
+    def __init__(self, seed: int, servers: int = 3, zones: Sequence[str] = "") -> None:
         self.random = Random(seed)
         self.evidence = Evidence()
         self.network = Network(self.random, self.evidence.counts)
@@ -113,7 +113,10 @@ class World:
         refs = [ref for log in Stored(install).logs.values() for ref in log.refs]
 
         def whole() -> bool:
-            while refs and install.copies(refs[-1]) >= wanted and install.zones_with(refs[-1]) >= zones:
+            while refs and (
+                (install.copies(refs[-1]) >= wanted and install.zones_with(refs[-1]) >= zones)
+                or any(disk.holds(refs[-1]) for disk in install.evidence.deleted)
+            ):
                 refs.pop()
             return not refs
 

@@ -41,7 +41,7 @@ async def lose_a_zone(world: World) -> None:
             install.traps[step] = spring
 
     async with asyncio.TaskGroup() as tasks:
-        watches = [tasks.create_task(_keep_flushing(world, node)) for node in nodes]
+        watches = [tasks.create_task(keep_flushing(world, node)) for node in nodes]
         watches.append(tasks.create_task(_never_claims_a_loss(world, doomed)))
         await asyncio.sleep(random.uniform(1, 4))
         install.traps[step] = spring
@@ -89,7 +89,7 @@ def _strike(world: World, doomed: list[Machine], kind: str) -> Callable[[], None
     return heal
 
 
-async def _keep_flushing(world: World, node: Node) -> None:
+async def keep_flushing(world: World, node: Node) -> None:
     while True:
         node.record()
         began_us = true_us()

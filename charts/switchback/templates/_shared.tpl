@@ -5,7 +5,7 @@ app.kubernetes.io/instance: {{ .Release.Name }}
 
 {{/* The settings of every pod, given the chart as `root` and the pod's own values as `own`. */}}
 {{- define "switchback.pod" -}}
-automountServiceAccountToken: false
+automountServiceAccountToken: {{ not (empty .own.kubernetes) }}
 enableServiceLinks: false
 securityContext:
   runAsNonRoot: true

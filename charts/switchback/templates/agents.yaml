@@ -36,6 +36,9 @@ spec:
       labels: {{- $labels | nindent 8 }}
     spec:
       {{- include "switchback.pod" $pod | nindent 6 }}
+      {{- if $own.kubernetes }}
+      serviceAccountName: {{ $name }}
+      {{- end }}
       containers:
         - name: agent
           {{- include "switchback.container" $pod | nindent 10 }}
@@ -49,6 +52,15 @@ spec:
             {{- else }}
             - --certificate=/etc/switchback-tls/tls.crt
             - --key=/etc/switchback-tls/tls.key
+            {{- end }}
+            {{- with $own.kubernetes }}
+            - --kubernetes={{ .object }}
+            - --namespace={{ .namespace | default $.Release.Namespace }}
+            {{- if hasPrefix "configmap/" .object }}
+            {{- range required "A configmap needs kubernetes.workloads: those that read it." .workloads }}
+            - --used-by={{ . }}
+            {{- end }}
+            {{- end }}
             {{- end }}
             {{- range $own.args }}
             - {{ quote . }}

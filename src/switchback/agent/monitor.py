@@ -17,7 +17,7 @@ from switchback.clock import SECOND_US
 from switchback.service.exposition import EXPOSITION, Scrape
 from switchback.service.http import Health
 from switchback.service.openapi import Operation, described, document
-from switchback.wire.stamp import Arm
+from switchback.wire.vouch import Vouch
 
 _ABOUT = "OFREP to decide, and a batched call to record. The token is needed only if the agent was given one."
 
@@ -87,7 +87,7 @@ class Monitor:
             ready=self._stream.ready,
             connected=link.connected,
             problem="" if link.connected else link.dialer.problem,
-            cache_confirmed={name: arm.label for name, arm in self._confirmed().items()},
+            cache_confirmed=self._confirmed(),
             acknowledged=spool.acknowledged,
             late=spool.late,
             waiting_batches=len(spool.backlog.entries),
@@ -122,10 +122,19 @@ class Monitor:
         labelled.include_process()
         return labelled
 
-    def _confirmed(self) -> dict[str, Arm]:
+    def _confirmed(self) -> dict[str, str]:
         """By experiment, the arm that every cache reads back as."""
-        each = [{(name, span.arm) for name, span in one.confirmed.items()} for one in self._observers()]
+        each = [
+            {(name, self._name_of(span)) for name, span in one.confirmed.items()} for one in self._observers()
+        ]
         return dict(sorted(set.intersection(*each))) if each else {}
+
+    def _name_of(self, span: Vouch) -> str:
+        for grant in self._stream.grant_state.experiments:
+            for run in grant.runs:
+                if run.names and (grant.name, run.version) == (span.experiment, span.version):
+                    return run.names[span.arm]
+        return span.arm.label
 
     def _confirmations(self, now_us: int) -> dict[str, bool]:
         """By experiment, of those that drive the cache now."""

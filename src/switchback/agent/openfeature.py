@@ -23,6 +23,7 @@ from switchback.node.integrations.flags import find_flag
 from switchback.node.integrations.visit import open_visit
 from switchback.node.request import Request, StampSet
 from switchback.node.sdk import Node
+from switchback.wire.stamp import Arm
 
 STAMP = "stamp"
 """The key in a flag's metadata, and in the context that is passed back."""
@@ -106,7 +107,9 @@ class SwitchbackProvider(AbstractProvider):
         known = self._pinned.get(name) or (visit.request if visit else None)
         request = known or self._node.peek()
         pin = cast(StampSet, request._pin)
-        flag = find_flag(key, pin.stamps, pin.settings.get)
+        flag = find_flag(
+            key, pin.stamps, pin.settings.get, lambda each: pin.arms.get(each, Arm.CONTROL.label)
+        )
         if flag is None:
             return _error(default, ErrorCode.FLAG_NOT_FOUND, "no current experiment has this name or setting")
         if type(flag.value) not in kinds:

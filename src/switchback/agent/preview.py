@@ -3,16 +3,14 @@
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Hashable, Sequence
+from typing import NamedTuple, Protocol
 
 from switchback.agent.series.matching import Matching
 from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import Page, process_of
-from switchback.agent.series.receiver import Receiver
 from switchback.agent.series.rows import Columns
 from switchback.agent.series.rules import OVERFLOWED, Rules, rules_of
-from switchback.agent.series.scraper import Scraper
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
@@ -28,6 +26,10 @@ ANONYMOUS = (
 Sample = list[tuple[Page, Rules]]
 
 
+class Sampler(Protocol):
+    async def sample(self, rules: Rules) -> Sample: ...
+
+
 class _Totals(NamedTuple):
     sources: int = 0
     rows: float = 0
@@ -37,7 +39,7 @@ class _Totals(NamedTuple):
 
 
 class Previewer:
-    def __init__(self, stream: AgentStream, scraper: Scraper | None, receiver: Receiver | None) -> None:
+    def __init__(self, stream: AgentStream, scraper: Sampler | None, receiver: Sampler | None) -> None:
         self.answer: Preview | None = None
         self._stream = stream
         self._scraper = scraper
@@ -117,7 +119,7 @@ def _refused(rule: SeriesRule, why: str) -> MetricPreview:
 
 
 def _totals(sample: Sample) -> dict[str, _Totals]:
-    """By metric. A gauge has one value from each source."""
+    """By metric. A gauge has the values of one tick."""
     totals: dict[str, _Totals] = {}
     for page, rules in sample:
         own: dict[str, list[tuple[float, int]]] = {}
@@ -125,12 +127,13 @@ def _totals(sample: Sample) -> dict[str, _Totals]:
         for by_metric in columns.take(page.points, rules).values():
             for metric, runs in by_metric.items():
                 own.setdefault(metric, []).extend(runs)
-        levels: dict[tuple[str, str], float] = defaultdict(float)
+        levels: dict[tuple[str, Hashable], float] = defaultdict(float)
         for series, point in page.levels:
             for rule, *_, factor, is_sure in rules.gauge_uses(series):
                 if not is_sure:
                     columns.invalid[rule.metric] = f"{series.name} {OVERFLOWED}"
-                levels[rule.metric, process_of(series, point.end_us)] += point.total * factor * rule.scale
+                key = rules.measured_as(rule, series, process_of(series, point.end_us))
+                levels[rule.metric, key] += point.total * factor * rule.scale
         for (metric, _), level in levels.items():
             own.setdefault(metric, []).append((level, 1))
         for metric, runs in own.items():

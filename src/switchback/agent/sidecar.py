@@ -18,7 +18,7 @@ from aiohttp import web
 from switchback.agent.apps.handover import keep_clients
 from switchback.agent.apps.port import Port
 from switchback.agent.apps.receipts import Receipts
-from switchback.agent.apps.signed_stamps import Signer, signing_key
+from switchback.agent.apps.signed_stamps import Signer
 from switchback.agent.http_errors import application
 from switchback.agent.monitor import Monitor
 from switchback.agent.options import Options
@@ -94,7 +94,9 @@ async def _run_named(
     target, watch, known = options.target, None, None
     while not membership.stop.is_set():
         with contextlib.ExitStack() as holding:
-            await asyncio.to_thread(_lock, holding, state_dir, options)
+            await asyncio.to_thread(
+                state_dir.hold, holding, options.name, options.cluster, 2 * options.timeout_s
+            )
             # First, since the last agent's watchdog leaves once we have the lock, and the rest can fail.
             if isinstance(target, Spec) and not watch:
                 named = TargetName(options.config, options.cluster, options.name)
@@ -108,18 +110,6 @@ async def _run_named(
                 watch = None
     if spools and watch and not watch.duty.pending:  # The agent may go on without a driver for this server.
         watch.beat(Duty(watch.duty.pending, watch.duty.reached, driven=False))
-
-
-def _lock(holding: contextlib.ExitStack, state_dir: StateDir, options: Options) -> None:
-    try:
-        held = holding.enter_context(state_dir.lock(2 * options.timeout_s))
-    except OSError as error:
-        raise InputError(f"The agent cannot keep its state: {error}. Give another --state-dir.") from error
-    if not held:
-        raise InputError(
-            f"An agent named {options.name} is already running for {options.cluster}. "
-            "Stop it, or give this one another --name."
-        )
 
 
 async def _serve(
@@ -144,6 +134,9 @@ async def _serve(
     role: Role = "agent" if target else "app" if options.listen else "reader"
     stream = open_stream(link_config, folder, stream_id, options.name, role, takes_calls=bool(receipts))
     sources = Sources(link_config, spools, options.name)
+    if role != "reader":
+        stream.protect_itself()
+        sources.protects = stream
     scraper = Scraper(options.scraping, sources) if options.scraping else None
     receiver = Receiver(stream, sources) if options.otlp else None
     readers = [each for each in (scraper, receiver) if each]
@@ -170,7 +163,7 @@ async def _serve(
         )
     shipper = Shipper(stream, folder.path, observer, receipts)
     keep_clients(state_dir.path, shipper.clients, link_config.clock)
-    signer = Signer(signing_key(options.cluster, options.config.node_token))
+    signer = Signer()
     port = Port(stream, shipper, signer, link_config.clock)
     drives = tuple(opened.settings) if isinstance(driver, Driver) else ()
     previewer = Previewer(stream, scraper, receiver)

@@ -40,6 +40,26 @@ class StateDir:
                 self._lock_file = os.fstat(file.fileno())
             yield held
 
+    def hold(
+        self,
+        holding: contextlib.ExitStack | contextlib.AsyncExitStack,
+        name: str,
+        cluster: str,
+        patience_s: float = 0,
+    ) -> None:
+        """Lock it for the agent with this name, or say why not."""
+        try:
+            held = holding.enter_context(self.lock(patience_s))
+        except OSError as error:
+            raise InputError(
+                f"The agent cannot keep its state: {error}. Give another --state-dir."
+            ) from error
+        if not held:
+            raise InputError(
+                f"An agent named {name} is already running for {cluster}. "
+                "Stop it, or give this one another --name."
+            )
+
     def was_deleted(self) -> bool:
         """Since `lock`. It opens a file, so it raises OSError once the process has no descriptor left."""
         assert self._lock_file

@@ -149,6 +149,7 @@ class AgentStream(GrantHolder):
         self.news.set()
 
     def on_ack(self, next_seq: int) -> None:
+        super().on_ack(next_seq)
         if self._committed_seq <= self._pending_seq < next_seq:
             self.news.set()
         self._committed_seq = next_seq
@@ -166,7 +167,15 @@ def link_config_of(config: ClientConfig, cluster: str) -> LinkConfig:
         raise InputError("An agent needs `ingest` and `node_token` in its client configuration.")
     opener = partial(tls.open_tls, config.tls())
     return LinkConfig(
-        cluster, config.node_token, config.ingest, opener, SystemClock(), Random(), token_reader(), place
+        cluster,
+        config.node_token,
+        config.ingest,
+        opener,
+        SystemClock(),
+        Random(),
+        token_reader(),
+        place,
+        config.regions_by_address,
     )
 
 

@@ -6,12 +6,12 @@ from collections.abc import Collection
 import numpy as np
 from msgspec.structs import replace
 
-from switchback.analysis.by_label import ByValue, breakdown
-from switchback.analysis.panel import Panel
-from switchback.analysis.ratios import ratio_series
+from switchback.analysis.estimates.by_label import ByValue, breakdown
+from switchback.analysis.estimates.ratios import ratio_series
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.table import Flags, Series, Table
 from switchback.analysis.report import Breakdown
 from switchback.analysis.results import kept_blocks, read_run
-from switchback.analysis.table import Flags, Series, Table
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import OTHER_VALUES, label_key
 from switchback.schedule.versions import History
@@ -24,7 +24,7 @@ def breakdowns(panel: Panel, history: History, aside: Collection[int] = ()) -> l
     table = read_run(panel, history, aside)[0]
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
     labels = history.version_at(blocks.stop - 1).experiment.labels
-    kept, found = kept_blocks(blocks, aside), []
+    kept, found = kept_blocks(blocks, {*aside, *history.lost_pairs()}), []
     for label, values in labels.items():
         used = kept & kept_blocks(blocks, table.suspended_pairs) & _listed(history, blocks, label, values)
         by_value: ByValue = {

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from switchback.analysis.candidates.report import Ranking
 from switchback.schedule.experiment import MIN_PAIRS as MIN_PAIRS
 
 KEEP_RUNNING = "Keep it running."
@@ -13,6 +14,8 @@ DO_NOT_SHIP = "Do not ship."
 FIX_RECORDING = "Fix the recording."
 ALL_LEFT_OUT = "Every sealed pair was suspended or set aside."
 """A headline may start with one of these. The first two hold only until the experiment's time is up."""
+SHIP = "Ship it"
+"""Only a headline that starts so allows a launch. `better` alone may be about the holds so far."""
 SET_ASIDE = "Set aside: "
 
 Verdict = Literal["better", "worse", "harmful", "no_difference", "undecided", "withheld"]
@@ -119,6 +122,8 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     """How much harm the buckets of a quantile's source could hide."""
     count: int = 0
     """Of the measurements behind it."""
+    inferred: bool = False
+    """Most of treatment's values are zeros for a series that was absent, and may have had another name."""
     control: float | None = None
     control_error: ControlError | None = None
     """None if control is not clear of zero."""
@@ -139,6 +144,9 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     """The bound on every answer that the data allows. Empty if the schedule cannot tell."""
     long_holds: Interval = Interval()
     """The same, if it comes from holds."""
+    lasting: Interval = Interval()
+    """If its `low` is above zero, or its `high` below, the holds show that a clear effect lasts. The primary
+    metric then has its verdict, though its interval may include zero."""
     clusters: tuple[ClusterResult, ...] = ()
     slices: tuple[SliceResult, ...] = ()
 
@@ -217,6 +225,8 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     """What edits, a halt or late data changed."""
     caveats: tuple[str, ...] = ()
     """What the checks could not rule out, where that does not bear on this verdict."""
+    unseen: tuple[str, ...] = ()
+    """If the numbers would ship: the harm that this run could not have seen. The headline has it too."""
     running: bool = False
     halted_in_harm: bool = False
     """It was halted while treatment was suspended for harm, or suspected of it."""
@@ -232,11 +242,22 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     needed_us: int | None = None
     covers_us: int | None = None
     """The time on treatment after which the effect is known. None if only the short run's is."""
+    longest_hold_left_us: int | None = None
+    """From the last sealed pair until the longest hold on treatment ends, and slow harm has been tested.
+    None once it has, or with `settles_within`. Until then no verdict means that it may ship."""
     metrics: tuple[MetricResult, ...] = ()
     """The primary metric, then the guardrails."""
     seals: SealsUsed | None = None
     late: LateCounts = LateCounts()
     set_aside: BothAnswers | None = None
+    winner: str | None = None
+    """The candidate that the screen chose. All the rest is about it, as the treatment."""
+    ranking: Ranking | None = None
+
+    @property
+    def only_so_far(self) -> bool:
+        """Its verdict would allow a launch, but slow harm has not been tested."""
+        return self.verdict in ("better", "no_difference") and bool(self.longest_hold_left_us)
 
 
 class LabelEffect(msgspec.Struct, frozen=True, kw_only=True):

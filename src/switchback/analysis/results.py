@@ -18,32 +18,17 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
-from switchback.analysis.decision import analyze
-from switchback.analysis.edits import (
-    could_flatter,
-    despite_earlier_looks,
-    despite_edits,
-    earlier_definitions,
-    edit_notes,
-)
-from switchback.analysis.from_series import as_made, from_series
-from switchback.analysis.guardrails import SHIPPABLE
-from switchback.analysis.halting.halting_verdict import as_at_its_halt
-from switchback.analysis.halting.verdicts import despite_suspicion, touched, with_open_harm_first
-from switchback.analysis.headline import announced
-from switchback.analysis.intervals import MIN_PAIRS
-from switchback.analysis.mixed_units import despite_mixed_units
-from switchback.analysis.neighbours import neighbours_in
-from switchback.analysis.panel import Panel
-from switchback.analysis.pilot import Pilot, from_table
-from switchback.analysis.ratios import ratio_series
-from switchback.analysis.report import Conclusion, LateCounts, Results, SealsUsed, Verdict
-from switchback.analysis.set_aside import with_set_asides
-from switchback.analysis.suspended import despite_suspensions, suspended_pairs
-from switchback.analysis.table import (
+from switchback.analysis.candidates.winner import naming_the_winner, screen_end, without_the_dropped
+from switchback.analysis.estimates.intervals import MIN_PAIRS
+from switchback.analysis.estimates.ratios import ratio_series
+from switchback.analysis.inputs.from_series import as_made, from_series
+from switchback.analysis.inputs.neighbours import neighbours_in
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.table import (
     NO_ARM,
     Begun,
     Flags,
+    Floats,
     Round,
     Schedule,
     Series,
@@ -52,29 +37,54 @@ from switchback.analysis.table import (
     next_block,
     ratio,
 )
-from switchback.analysis.unapplied import despite_unapplied
-from switchback.analysis.unreported import despite_unreported
+from switchback.analysis.plans.pilot import Pilot, from_table
+from switchback.analysis.report import Conclusion, LateCounts, Results, SealsUsed, Verdict
+from switchback.analysis.verdicts.decision import analyze
+from switchback.analysis.verdicts.edits import (
+    could_flatter,
+    despite_earlier_looks,
+    despite_edits,
+    earlier_definitions,
+    edit_notes,
+)
+from switchback.analysis.verdicts.guardrails import SHIPPABLE
+from switchback.analysis.verdicts.halting_verdict import as_at_its_halt
+from switchback.analysis.verdicts.headline import announced
+from switchback.analysis.verdicts.mixed_units import despite_mixed_units
+from switchback.analysis.verdicts.set_aside import with_set_asides
+from switchback.analysis.verdicts.suspended import despite_suspensions, suspended_pairs
+from switchback.analysis.verdicts.suspicion import despite_suspicion, touched, unhealed, with_open_harm_first
+from switchback.analysis.verdicts.unapplied import despite_unapplied
+from switchback.analysis.verdicts.unreported import despite_unreported
+from switchback.analysis.verdicts.vanished import despite_vanishings
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
 from switchback.schedule.versions import History, Trip, Version
+from switchback.spans import minus
 from switchback.wire.stamp import Arm
 
 
 def results(
-    panel: Panel, history: History, others: Sequence[History] = (), *, settles_within_us: int | None = None
+    panel: Panel,
+    history: History,
+    others: Sequence[History] = (),
+    hidden: Collection[str] = (),
+    *,
+    settles_within_us: int | None = None,
 ) -> Results:
-    """`others` are the other experiments on its clusters.
+    """`others` are the experiments beside it. All are allowed for, and named unless they are `hidden`.
 
     With `settles_within_us`, the run is judged as if its file had said that.
     """
-    found = with_set_asides(history, partial(_judged, panel, history, others, settles_within_us))
+    history = without_the_dropped(history)
+    found = with_set_asides(history, partial(_judged, panel, history, others, hidden, settles_within_us))
     if found.verdict in SHIPPABLE:
         found = despite_earlier_looks(found, _before_edits(panel, history, others, settles_within_us))
     judged = history.version_at(found.seals.last_block).experiment if found.seals else history.experiment
-    if judged.arms != history.experiment.arms:
+    if judged.settings_key != history.experiment.settings_key:
         found = msgspec.structs.replace(found, headline=f"{found.headline} {_whose_it_is(history)}")
-    return with_open_harm_first(as_at_its_halt(found, history), history)
+    return with_open_harm_first(as_at_its_halt(naming_the_winner(found, history), history), history)
 
 
 def _whose_it_is(history: History) -> str:
@@ -82,15 +92,26 @@ def _whose_it_is(history: History) -> str:
     found_us = [one.from_us for one in history.suspensions if one.suspect or one.until_us is None]
     found_us += [history.halted_us] if history.trip and history.halted_us and not found_us else []
     latest = history.experiment
-    if found_us and history.version_at(latest.block_at(found_us[-1])).experiment.arms == latest.arms:
+    if (
+        found_us
+        and history.version_at(latest.block_at(found_us[-1])).experiment.settings_key == latest.settings_key
+    ):
         return "The harm came under the new settings. Any numbers are from those before the last edit."
     return "That is about the settings before the last edit, and not the new ones."
 
 
 def _judged(
-    panel: Panel, history: History, others: Sequence[History], declared_us: int | None, aside: Collection[int]
+    panel: Panel,
+    history: History,
+    others: Sequence[History],
+    hidden: Collection[str],
+    declared_us: int | None,
+    aside: Collection[int],
 ) -> tuple[Results, Table]:
     table, seals, notes = read_run(panel, history, aside, others=others)
+    table = replace(
+        table, neighbours=tuple(each._replace(hidden=each.name in hidden) for each in table.neighbours)
+    )
     if declared_us is not None:
         table = replace(table, settles_within_us=declared_us)
         notes.append("`settles_within` was given for this look alone, after the numbers could be seen.")
@@ -100,6 +121,7 @@ def _judged(
     found = despite_edits(found, seen, partial(_verdict_under, panel, history, table, aside, declared_us))
     notes += suspended
     first = history.version_at(table.first_block).experiment
+    found, central = despite_vanishings(found, panel, table)
     found, unapplied = despite_unapplied(despite_mixed_units(found, panel, table), panel, table, first)
     last = history.version_at(seals.last_block if seals else 0).experiment
     found = despite_unreported(found, table, last.weights)
@@ -109,7 +131,7 @@ def _judged(
         found = announced(found, suspected)
     assert table.late is not None
     late = LateCounts(*(int(table.late[table.schedule.arms == arm].sum()) for arm in Arm))
-    notes += [*unapplied, *edit_notes(seen)]
+    notes += [*central, *unapplied, *edit_notes(seen)]
     if late.control or late.treatment:
         notes.append(
             f"{late.control + late.treatment:,} measurements came after their blocks were sealed: "
@@ -181,7 +203,7 @@ def _before_edits(
 ) -> Iterator[tuple[Version, Verdict]]:
     """The verdicts that stood when an edit was made that could flatter the run, each with that edit."""
     grid, end = history.experiment, sealed_everywhere(history, panel.sealed_until)
-    start, arms = _restart(history, end), history.version_at(end - 1).experiment.arms
+    start, arms = _restart(history, end), history.version_at(end - 1).experiment.settings_key
     aside = set_aside_pairs(history)
     for before, after in pairwise(_in_force(history)):
         restarts = _question(before) != _question(after)
@@ -193,7 +215,7 @@ def _before_edits(
             continue
         # Seals lag, so whoever made the edit saw a look from a little earlier.
         for until in {made - 4, made - 2, made, after.first_block}:
-            if then.version_at(until - 1).experiment.arms != arms:
+            if then.version_at(until - 1).experiment.settings_key != arms:
                 continue
             verdicts = [*_verdicts_until(panel, then, others, until, aside, declared_us)]
             if aside:  # It may clear a failed check, and never harm.
@@ -217,7 +239,7 @@ def _verdicts_until(
         return
     table = table if declared_us is None else replace(table, settles_within_us=declared_us)
     found = _with_suspensions(panel, history, _as_recorded(table), aside)[0]
-    found = despite_mixed_units(found, panel, table)
+    found = despite_mixed_units(despite_vanishings(found, panel, table)[0], panel, table)
     yield despite_unapplied(found, panel, table, history.version_at(table.first_block).experiment)[0].verdict
     for experiment in earlier_definitions(_seen_versions(history, table.first_block, until)):
         yield _verdict_under(panel, history, table, aside, declared_us, experiment)
@@ -253,7 +275,7 @@ def read_run(
 
     `aside` numbers pairs, and `until` a block. Pairs with suspended requests count only `as_scheduled`.
     """
-    last_block = _last_block(history)
+    last_block, lost = _last_block(history), history.lost_pairs()
     end = sealed_everywhere(history, panel.sealed_until) if until is None else until
     start = _restart(history, end)
     blocks = range(start, end)
@@ -267,13 +289,17 @@ def read_run(
     clusters = clusters or tuple(sorted(current.weights))
     tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)
     schedule, late = _schedule(history, clusters, blocks), panel.late(clusters, blocks)
-    treated = (schedule.arms == Arm.TREATMENT) * kept_blocks(blocks, aside)
+    treated = (schedule.arms == Arm.TREATMENT) * kept_blocks(blocks, {*aside, *lost})
     suspended = suspended_pairs(tallies.suspended * treated, tallies.whole * treated, start)
     suspended = frozenset() if as_scheduled else suspended
-    kept = kept_blocks(blocks, {*aside, *suspended})
+    kept = kept_blocks(blocks, {*aside, *suspended, *lost})
     requests, late_share = tallies.confirmed + tallies.excluded, ratio(late, late + tallies.whole)
     outlasted = schedule.where_begun([tallies.outlasted_control * kept, tallies.outlasted_treatment * kept])
     traffic = dict(zip(clusters, tallies.confirmed.sum(axis=1).tolist(), strict=True))
+
+    def only(array: Floats) -> Floats:
+        return array if kept.all() else array * kept
+
     table = Table(
         clusters=clusters,
         schedule=schedule,
@@ -287,21 +313,23 @@ def read_run(
         washout_us=current.washout_us,
         settles_within_us=current.settles_within_us,
         planned_pairs=(last_block - start) // 2,
-        confirmed=tallies.confirmed * kept,
-        excluded=tallies.excluded * kept,
+        confirmed=only(tallies.confirmed),
+        excluded=only(tallies.excluded),
         # A node that is cut off for long enough to be late has no grant, and runs control.
         off_arm=(tallies.off_arm + late_share * requests * (schedule.arms == Arm.TREATMENT)) * kept,
+        overwritten=only(tallies.overwritten),
+        rewritten=only(tallies.rewritten),
         missing=absences.lost_share(requests, late_share) * kept,
-        deaths=tuple(each * kept for each in absences.deaths()),
+        deaths=tuple(map(only, absences.deaths())),
         death_moments=absences.death_moments() * kept,
         unwatched=(tallies.unwatched > 0) & (tallies.whole > tallies.counted) & kept,
         begun=Begun(
             (tallies.counted + tallies.unrecorded) * kept,
-            tallies.unrecorded * kept,
+            only(tallies.unrecorded),
             (tallies.whole - tallies.counted) * kept,
         ),
-        late=late * kept,
-        mixed=tallies.mixed * kept,
+        late=only(late),
+        mixed=only(tallies.mixed),
         outlasting=(tallies.mixed_in_guard + next_block(tallies.mixed_in_washout * kept) + outlasted) * kept,
         exclusion_causes=panel.exclusion_causes(clusters, blocks),
         suspended=touched(history, clusters, blocks) | (tallies.suspended > 0),
@@ -309,14 +337,20 @@ def read_run(
         kept=kept,
         first_block=start,
         neighbours=tuple(neighbours_in(current, blocks, traffic, others)),
+        unhealed=unhealed(history, current.start_of(start)),
     )
     seals = SealsUsed(start, end - 1, *panel.seals(clusters, blocks)) if blocks else None
 
     notes = []
-    if start:
+    if start > screen_end(history):
         notes.append(
             f"An edit changed the arms, washout, coin or primary metric at block {start}, "
             "so earlier blocks are left out."
+        )
+    if lost := {pair for pair in lost if 2 * pair in blocks}:
+        notes.append(
+            f"The servers lost blocks in {len(lost):,} of {table.pairs:,} pairs, which `switchback blocks` "
+            "names. The numbers leave those pairs out."
         )
     if history.halted_us is not None and last_block < history.experiment.blocks:
         notes.append(
@@ -344,13 +378,16 @@ def _series(
     panel: Panel, history: History, experiment: Experiment, table: Table, aside: Collection[int]
 ) -> dict[str, Series]:
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
-    series, kept = {}, kept_blocks(blocks, {*aside, *table.suspended_pairs})
+    series, kept = {}, kept_blocks(blocks, {*aside, *table.suspended_pairs, *history.lost_pairs()})
     for name, metric in experiment.metrics.items():
         if metric.ratio is None:
             earlier = (version.experiment.metrics.get(name, metric) for version, _ in history.spans())
             coarsest = min([metric, *earlier], key=lambda each: each.kept_bits).precision_percent
             rounded = msgspec.structs.replace(metric, precision_percent=coarsest)
-            series[name] = panel.series(name, rounded, table.clusters, blocks)
+            sealed = panel.series(name, rounded, table.clusters, blocks)
+            if metric.implied and _says_nothing(sealed):
+                continue
+            series[name] = sealed
             if edges := metric.edge_names(name):
                 low, high = (panel.series(edge, metric, table.clusters, blocks).histograms for edge in edges)
                 series[name] = replace(series[name], edges=(low, high) if low and high else None)
@@ -370,6 +407,14 @@ def _series(
     return series
 
 
+def _says_nothing(series: Series) -> bool:
+    """It has only zeros, and those in too few pairs for numbers."""
+    totals = filter(None, (series.excluded, series.washout, *series.outlasting))
+    values = series.sums, series.invalid, *(each.sums for each in totals)
+    pairs = series.counts.any(axis=(0, 2)).reshape(-1, 2).any(axis=1).sum()
+    return pairs < MIN_PAIRS and not any(each.any() for each in values if each is not None)
+
+
 def _last_block(history: History) -> int:
     """Where the run will end once everything is sealed."""
     if history.halted_us is None:
@@ -383,8 +428,15 @@ def _last_block(history: History) -> int:
 def sealed_everywhere(history: History, first_unsealed: Callable[[str, range], int]) -> int:
     """Where the run ends now. `first_unsealed` takes a cluster and some of its blocks."""
     last_block = _last_block(history)
+
+    def first_awaited(cluster: str, blocks: range) -> int:
+        for first, end in minus(((blocks.start, blocks.stop),), history.gaps_in(cluster)):
+            if (found := first_unsealed(cluster, range(first, end))) < end:
+                return max(found, first)
+        return blocks.stop
+
     for version, blocks in history.spans(0, last_block):
-        end = min(first_unsealed(cluster, blocks) for cluster in version.experiment.weights)
+        end = min(first_awaited(cluster, blocks) for cluster in version.experiment.weights)
         if end < blocks.stop:
             return max(end, blocks.start) // 2 * 2
     return last_block
@@ -395,7 +447,7 @@ def _restart(history: History, end: int) -> int:
     for version, blocks in history.spans(0, end):
         if (question := _question(version)) != asked:
             start, asked = blocks.start, question
-    return start
+    return max(start, min(screen_end(history), end))
 
 
 def _question(version: Version) -> bytes:
@@ -427,7 +479,7 @@ def _last_blind(versions: Sequence[Version], start: int) -> Version:
 
 def _schedule(history: History, clusters: tuple[str, ...], blocks: range) -> Schedule:
     arms = np.full((len(clusters), len(blocks)), NO_ARM, np.int8)
-    matches = np.zeros(arms.shape, np.int64)
+    matches, sides = np.zeros(arms.shape, np.int64), np.ones(arms.shape, np.int8)
     row_of = {cluster: row for row, cluster in enumerate(clusters)}
     rounds: list[Round] = []
     paired = history.version_at(blocks.start).experiment.coin != "independent"
@@ -441,11 +493,12 @@ def _schedule(history: History, clusters: tuple[str, ...], blocks: range) -> Sch
                 slice(sealed.start - blocks.start, sealed.stop - blocks.start),
             )
             arms[cells], matches[cells] = part.arms, part.matches
+            sides[cells] = 1 if part.sides is None else part.sides
         for each in part.rounds:
             # An edit that leaves the holds' length alone leaves the round that it falls in whole.
-            moved = Round(each.start + span.start - blocks.start, each.hold)
-            if moved.start < span.stop - blocks.start:
+            moved = replace(each, start=each.start + span.start - blocks.start)
+            if moved.start < span.stop - blocks.start or span.stop == history.blocks:
                 while rounds and rounds[-1].blocks.stop > moved.start:
                     rounds.pop()
                 rounds.append(moved)
-    return Schedule(arms, matches, paired, tuple(rounds))
+    return Schedule(arms, matches, paired, tuple(rounds), sides=sides if (sides < 0).any() else None)

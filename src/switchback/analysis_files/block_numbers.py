@@ -9,7 +9,7 @@ from zoneinfo import ZoneInfo, available_timezones
 
 import numpy as np
 
-from switchback.analysis.table import Integers
+from switchback.analysis.inputs.table import Integers
 from switchback.analysis_files.columns import TIME_COLUMNS, Columns
 from switchback.errors import InputError
 from switchback.schedule.durations import UNITS_US, format_duration

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from switchback.analysis.table import Flags, Floats, Integers, ratio
+from switchback.analysis.inputs.table import Flags, Floats, Integers, ratio
 from switchback.errors import InputError
 
 TIME_COLUMNS = "time", "timestamp"

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import numpy as np
 
-from switchback.analysis.infer_design import infer_design
-from switchback.analysis.table import (
+from switchback.analysis.inputs.infer_design import infer_design
+from switchback.analysis.inputs.table import (
     NO_ARM,
     Arms,
     Flags,

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from switchback.analysis.table import Flags, Floats
+from switchback.analysis.inputs.table import Flags, Floats
 from switchback.errors import InputError
 
 _TOTAL = re.compile(r"(.*[\s(])?(grand|sub)?-?totals?([\s):].*)?", re.IGNORECASE)

@@ -29,3 +29,10 @@ class Wanted(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     segments: Annotated[list[Ref], msgspec.Meta(min_length=1, max_length=MAX_REFS)]
     zeros_if_lost: bool = False
     """Whether a segment that the server cannot read comes as zeros, and not as an error."""
+
+
+class Chain(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Links of reports, from `newest` back to just after `known`."""
+
+    newest: Ref
+    known: Ref | None = None

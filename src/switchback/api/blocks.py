@@ -8,13 +8,13 @@ from switchback.wire.limits import MAX_STREAMS, Label, StreamId
 from switchback.wire.source_names import without_secrets
 
 
-class Counts(msgspec.Struct, frozen=True):
+class Counts(msgspec.Struct, frozen=True, gc=False):
     included: int
     washout: int
     excluded: int
 
 
-class Totals(msgspec.Struct, frozen=True):
+class Totals(msgspec.Struct, frozen=True, gc=False):
     count: int
     sum: float
     """`count` and `sum` cover the included measurements. The next two cover washout too."""
@@ -40,13 +40,13 @@ class Gap(_Named, frozen=True):
     count: int | None
 
 
-class DeathCount(msgspec.Struct, frozen=True):
+class DeathCount(msgspec.Struct, frozen=True, gc=False):
     count: int
     unwatched: int
     """How many of the block's apps, caches and sources would not have reported a death."""
 
 
-class RequestCounts(msgspec.Struct, frozen=True):
+class RequestCounts(msgspec.Struct, frozen=True, gc=False):
     """Of the nodes that count their requests as they begin."""
 
     begun: int
@@ -54,7 +54,7 @@ class RequestCounts(msgspec.Struct, frozen=True):
     unrecorded: int
 
 
-class SealedBlock(msgspec.Struct, frozen=True):
+class SealedBlock(msgspec.Struct, frozen=True, gc=False):
     cluster: str
     block: int
     arm: str
@@ -78,6 +78,8 @@ class SealedBlock(msgspec.Struct, frozen=True):
     """The `mixed` measurements that began in an earlier block, by the arm that they began under.
 
     These three are null if they were not measured."""
+    vanished: int = 0
+    """How many times a process lost series in a central store."""
 
 
 class BlockPage(msgspec.Struct, frozen=True):
@@ -134,6 +136,14 @@ class Died(_Named, frozen=True):
     dead_us: int
 
 
+class VanishedSeries(msgspec.Struct, frozen=True):
+    """Series of one process that ended, or began again, after a sample at `last_us`."""
+
+    last_us: int
+    selector: str
+    series: int
+
+
 class Explained(msgspec.Struct, frozen=True):
     """Why a target's agent did not vouch for a span."""
 
@@ -162,6 +172,12 @@ class SealDetail(msgspec.Struct, frozen=True):
     died: list[Died] = []
     """The earliest of the block's deaths."""
     causes: list[Explained] = []
+    clients: list[str] = []
+    """The processes that reported through relays."""
+    unlisted_clients: int = 0
+    """How many more there were, for which `clients` had no room."""
+    vanishings: list[VanishedSeries] = []
+    """The earliest of those that `vanished` counts."""
 
 
 class Node(_Named, frozen=True):

@@ -4,16 +4,20 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from switchback.wire.limits import MAX_METRICS, Label
+from switchback.wire.limits import MAX_CANDIDATES, MAX_METRICS, Label
 from switchback.wire.series import SeriesRule
 from switchback.wire.vouch import CacheFinding
 
 
-class CheckRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class CheckRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     control: dict[str, Any]
     treatment: dict[str, Any]
     rules: Annotated[tuple[SeriesRule, ...], msgspec.Meta(max_length=MAX_METRICS)] = ()
     """For the metrics that agents would make from series."""
+    candidates: Annotated[dict[str, dict[str, Any]], msgspec.Meta(max_length=MAX_CANDIDATES)] = {}
+    """In place of `treatment`."""
+    may_evict: bool = False
+    """As in the experiment's file."""
 
 
 class MetricReading(msgspec.Struct, frozen=True):

@@ -13,6 +13,8 @@ class Grid(msgspec.Struct, frozen=True):
     first_block: int
     clusters: list[str]
     rows: list[str]
+    candidates: list[str] = []
+    """Like `rows`: a digit for the place of each block's candidate among them all, in order of name."""
 
 
 class Overview(msgspec.Struct, frozen=True, kw_only=True):

@@ -64,7 +64,7 @@ class Storage(msgspec.Struct, frozen=True):
 class Tolerance(msgspec.Struct, frozen=True):
     """The largest loss after which the install would still have all its data, and carry on."""
 
-    loss: Literal["zone", "server", "nothing"] | None
+    loss: Literal["region", "zone", "server", "nothing"] | None
     """Any one of those. None while it is not known."""
     text: str
 
@@ -135,3 +135,10 @@ class Jump(msgspec.Struct, frozen=True):
 
     from_us: int
     by_us: int
+
+
+class Clocks(Jump, frozen=True):
+    """The jump that would take fleet time to most servers' wall clocks."""
+
+    strays_us: dict[str, int] = {}
+    """By server whose wall clock is over a second from those, how far it is ahead of them."""

@@ -15,27 +15,27 @@ import errno
 import fcntl
 import os
 import re
+import sqlite3
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain, islice
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-from blake3 import blake3
-
 from switchback.api.backup import Snapshot
+from switchback.backup import manifest
+from switchback.backup.by_pack import ByPack
+from switchback.backup.manifest import Contents
 from switchback.backup.snapshots import damaged_experiments
-from switchback.durable import make_folder, replacing, sync, write_secret
+from switchback.durable import make_folder, replacing, sync
 from switchback.errors import FormatError, InputError
 from switchback.segments import pack as packs
 from switchback.segments.replicated.folder import uncache
-from switchback.segments.replicated.transport import PackName
 from switchback.segments.store import Ref
-from switchback.spans import Spans, union
+from switchback.spans import Span, Spans, union
 from switchback.wording.format import listed
 
-FORMAT = 1
 MANIFEST = "backup.json"
 _UNSYNCED = "unsynced"
 _MENDING = "mending"
@@ -46,28 +46,24 @@ _OURS = {MANIFEST, _DRAFT, _UNSYNCED, _MENDING, "packs", "lost+found"}
 _SYNCS_AT_ONCE = 16
 
 
-class Contents(msgspec.Struct, frozen=True):
-    snapshot: Snapshot
-    packs: dict[PackName, int]
-    """Each with its least size."""
-    lost: list[Ref] = []
-    """Segments that the install itself could not read."""
-    is_cut_short: bool = False
-    """Some of those lead to others, which are not here either."""
-
-
-class _Manifest(msgspec.Struct, frozen=True):
-    format: int
-    digest: str = ""
-    contents: msgspec.Raw = msgspec.Raw()
-
-
 class Backup(NamedTuple):
     id: str
     snapshot: Snapshot
-    packs: dict[str, int]
+    packs: Mapping[str, int]
     lost: list[Ref]
     is_cut_short: bool
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(size for _, size in self.packs.items())
+
+    @classmethod
+    def of(cls, digest: str, contents: Contents) -> "Backup":
+        return cls(digest[:16], contents.snapshot, contents.packs, contents.lost, contents.is_cut_short)
+
+
+def frame_of(ref: Ref) -> Span:
+    return ref.offset - packs.HEADER.size, ref.offset + ref.size
 
 
 def describe_loss(backup: Backup) -> str:
@@ -117,6 +113,8 @@ class BackupFolder:
                 os.close(held)
         except BlockingIOError:
             raise InputError(f"Another backup or restore is using {self.path}. Let it finish.") from None
+        except sqlite3.OperationalError as error:
+            raise InputError(f"Cannot list the packs in a temporary file: {error}. Set TMPDIR.") from error
         except OSError as error:
             if isinstance(error, FileNotFoundError) and not write and not self.path.exists():
                 raise InputError(
@@ -132,44 +130,35 @@ class BackupFolder:
     def load(self) -> Backup | None:
         """None if no backup here has ever finished."""
         file = self.path / MANIFEST
-        if not file.exists():
-            return None
-        try:
-            manifest = msgspec.json.decode(file.read_bytes(), type=_Manifest)
-            if manifest.format > FORMAT:
-                raise InputError(f"{file} has format {manifest.format}, which needs a newer release.")
-            if manifest.format != FORMAT or blake3(bytes(manifest.contents)).hexdigest() != manifest.digest:
-                raise ValueError("its digest is wrong")
-            contents = msgspec.json.decode(manifest.contents, type=Contents)
-        except (msgspec.DecodeError, ValueError) as error:
-            raise FormatError(f"{file} is damaged ({error}). Use another folder.") from error
-        return Backup(
-            manifest.digest[:16], contents.snapshot, contents.packs, contents.lost, contents.is_cut_short
-        )
+        return Backup.of(*manifest.read(file)) if file.exists() else None
 
     def publish(self, contents: Contents, unsynced: Iterable[str], finishes: bool = True) -> Backup:
         """Unless it `finishes` a run, what is listed as unsynced stays so."""
+        left = iter(unsynced)
         with ThreadPoolExecutor(_SYNCS_AT_ONCE) as threads:
-            list(threads.map(sync, (self._packs / pack for pack in unsynced)))
+            while some := [self._packs / pack for pack in islice(left, 16 * _SYNCS_AT_ONCE)]:
+                list(threads.map(sync, some))
         sync(self._packs)
-        raw = msgspec.json.encode(contents)
-        manifest = _Manifest(FORMAT, blake3(raw).hexdigest(), msgspec.Raw(raw))
-        write_secret(self.path / MANIFEST, msgspec.json.encode(manifest))
-        for name in self.sizes().keys() - contents.packs.keys():
+        digest = manifest.digest_of(contents)
+        self._replace_manifest(manifest.encoded(contents, digest))
+        for name in (each.name for each in self._files() if each.name not in contents.packs):
             (self._packs / name).unlink()
         if finishes:
             (self.path / _UNSYNCED).unlink(missing_ok=True)
             (self.path / _MENDING).unlink(missing_ok=True)
         with contextlib.suppress(OSError), open(self.path / _DRAFT, "wb", opener=_private) as room:
-            room.write(os.urandom(len(raw) + _SPARE_BYTES))  # Zeros might be compressed away.
-        return Backup(
-            manifest.digest[:16], contents.snapshot, contents.packs, contents.lost, contents.is_cut_short
-        )
+            for _ in range(2 + (self.path / MANIFEST).stat().st_size // _SPARE_BYTES):
+                room.write(os.urandom(_SPARE_BYTES))  # Zeros might be compressed away.
+        return Backup.of(digest, contents)
+
+    def _replace_manifest(self, pieces: Iterable[bytes]) -> None:
+        with replacing(self.path / MANIFEST, self.path / _DRAFT, 0o600) as file:
+            file.writelines(pieces)
 
     def needs_mending(self, ends: Mapping[str, int]) -> bool:
         """Whether a pack has lost its end. A note says so until a run finishes, as mending leaves holes."""
-        sizes, note = self.sizes(), self.path / _MENDING
-        if any(sizes.get(pack, 0) < end for pack, end in ends.items()):
+        note = self.path / _MENDING
+        if any(self.size_of(pack) < end for pack, end in ends.items()):
             note.touch(0o600)
             sync(self.path)
         return note.exists()
@@ -192,29 +181,41 @@ class BackupFolder:
                 new.seek(start)
                 new.write(os.pread(old.fileno(), end - start, start))
 
-    def unproven(self, ends: Mapping[str, int]) -> dict[str, Spans]:
+    def unproven(self, ends: Mapping[str, int]) -> Mapping[str, Spans]:
         """What a run may have written since the one that ended its packs there. 0.4.0 kept no list."""
-        found = {pack: [(ends.get(pack, 0), size)] for pack, size in self.sizes().items()}
-        with contextlib.suppress(FileNotFoundError):
-            for pack, start, end in _LISTED.findall((self.path / _UNSYNCED).read_text("latin-1")):
-                if pack in found:
-                    found[pack].append((int(start), int(end)))
-        return {pack: spans for pack, some in found.items() if (spans := union(some))}
+        found = ByPack[Spans]()
+        for file in self._files():
+            end, size = ends.get(file.name), file.stat().st_size
+            if size > (end or 0):
+                found[file.name] = ((end or 0, size),)
+        with contextlib.suppress(FileNotFoundError), open(self.path / _UNSYNCED, encoding="latin-1") as lines:
+            for pack, first, last in chain.from_iterable(map(_LISTED.findall, lines)):
+                if int(first) < ends.get(pack, 0) and (self._packs / pack).exists():
+                    found[pack] = union(found.get(pack, ()), [(int(first), int(last))])
+        return found
 
     def uncache(self) -> None:
         """So that the next reads are from the disk."""
-        for pack in self.sizes():
-            with open(self._packs / pack, "rb") as file:
+        for entry in self._files():
+            with open(entry, "rb") as file:
                 uncache(file.fileno(), 0, 0)
 
-    def sizes(self) -> dict[str, int]:
+    def sizes(self) -> Mapping[str, int]:
+        return ByPack((file.name, file.stat().st_size) for file in self._files())
+
+    def size_of(self, pack: str) -> int:
+        with contextlib.suppress(FileNotFoundError):
+            return os.stat(f"{self._packs}/{pack}").st_size
+        return 0
+
+    def _files(self) -> Iterator[os.DirEntry[str]]:
         with os.scandir(self._packs) as entries:
-            return {entry.name: entry.stat().st_size for entry in entries if packs.is_name(entry.name)}
+            yield from (entry for entry in entries if packs.is_name(entry.name))
 
     def read(self, pack: str, offset: int, size: int) -> bytes:
         """Less at the end of the file, and nothing if there is none or a sector is bad."""
         try:
-            file = os.open(self._packs / pack, os.O_RDONLY)
+            file = os.open(f"{self._packs}/{pack}", os.O_RDONLY)
         except FileNotFoundError:
             return b""
         try:
@@ -262,7 +263,7 @@ class BackupFolder:
         with open(self.path / _UNSYNCED, "a", opener=_private) as listed:
             spans = union((offset, offset + len(frame)) for offset, frame in frames)
             listed.write("".join(f"\n{pack} {start} {end}\n" for start, end in spans))
-        with open(_private(self._packs / pack, os.O_WRONLY | os.O_CREAT), "wb") as file:
+        with open(_private(f"{self._packs}/{pack}", os.O_WRONLY | os.O_CREAT), "wb") as file:
             for offset, frame in frames:
                 file.seek(offset)
                 file.write(frame)

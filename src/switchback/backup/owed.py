@@ -44,6 +44,8 @@ def _presumed(stored: bytes, drives: set[str], latest: dict[str, Experiment], no
         is_over = experiment.end_us <= now_us
         if is_over if setting in control else setting in drives and setting in experiment.changed_settings:
             control.setdefault(setting, experiment.control[setting])
-            applied[setting] = [control[setting] if is_over else experiment.treatment[setting]]
+            applied[setting] = (
+                [control[setting]] if is_over else [its[setting] for its in experiment.treatments.values()]
+            )
             changed = True
     return msgspec.json.encode(pending) if changed else stored

@@ -5,12 +5,15 @@ it takes on the later retention, and keeps the frames that a restore replays, ex
 """
 
 import contextlib
+from collections import defaultdict
 
 from msgspec.structs import replace
 
 from switchback import spans
 from switchback.api.backup import Snapshot
-from switchback.backup.folder import Backup, BackupFolder, Contents
+from switchback.backup.by_pack import ByPack
+from switchback.backup.folder import Backup, BackupFolder, frame_of
+from switchback.backup.manifest import Contents
 from switchback.backup.segments import Fetch, FolderSegments
 from switchback.backup.snapshots import expiry_of, heads_of
 from switchback.errors import UnavailableError
@@ -33,15 +36,27 @@ class Unsaved(FolderSegments):
         return segment
 
 
+class _Noted(FolderSegments):
+    def __init__(self, folder: BackupFolder, lost: list[Ref]) -> None:
+        super().__init__(folder, lost=lost)
+        self.frames: defaultdict[str, list[spans.Span]] = defaultdict(list)
+        """By pack, of the segments that were read."""
+
+    async def get(self, ref: Ref) -> bytes:
+        segment = await super().get(ref)
+        self.frames[ref.pack].append(frame_of(ref))
+        return segment
+
+
 async def without_expired(folder: BackupFolder, earlier: Backup, later: Snapshot) -> Backup:
     """`later` must follow it."""
     entries = earlier.snapshot.entries | {
         key: value for key, value in later.entries.items() if key == RETENTION
     }
     snapshot, covers = replace(earlier.snapshot, entries=entries), expiry_of(later).covers
-    replayed = FolderSegments(folder, lost=earlier.lost)
+    replayed = _Noted(folder, earlier.lost)
     await replayed.complete(snapshot, heads_of(snapshot))
-    kept = {pack: end for pack, end in earlier.packs.items() if pack in replayed.ends or not covers(pack)}
+    kept = ByPack(each for each in earlier.packs.items() if not covers(each[0]) or each[0] in replayed.ends())
     lost = [ref for ref in earlier.lost if ref in replayed.lost_links or not covers(ref.pack)]
     folder.cut_back_to(earlier.packs)  # So that there is room for the new manifest.
     backup = folder.publish(Contents(snapshot, kept, lost, earlier.is_cut_short), (), finishes=False)

@@ -52,15 +52,19 @@ async def load(
         ledger = Ledger.empty(log.cluster)
     start, starts = start_of(shard), (start_of(each) for each in shards if cluster_of(each) == log.cluster)
     ledger.state.start, ledger.state.end = start, min((each for each in starts if each > start), default=END)
+    await catch_up(store, ledger, head.reports)
+    return log, ledger
+
+
+async def catch_up(store: SegmentStore, ledger: Ledger, ref: Ref | None) -> None:
+    """With the seals in that chain of reports."""
     plans: list[BlockPlan] = []
-    ref = head.reports
     with suppress(LostLinkError):
         while ref is not None:
             link = await read_reports(store, ref)
             plans += (report.plan for report in link.reports if isinstance(report, Seal))
             ref = link.previous
     lost.catch_up(ledger, plans)
-    return log, ledger
 
 
 async def _longest(store: SegmentStore, shard: str, head: Head) -> LogWriter:

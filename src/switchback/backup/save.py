@@ -13,14 +13,16 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from switchback.api.backup import Snapshot
-from switchback.backup.folder import Backup, BackupFolder, Contents
+from switchback.backup.by_pack import ByPack
+from switchback.backup.folder import Backup, BackupFolder
+from switchback.backup.manifest import Contents
 from switchback.backup.room import Unsaved, without_expired
-from switchback.backup.segments import LOGS_AT_ONCE, Fetch, FolderSegments, each
-from switchback.backup.snapshots import damaged_experiments, expiry_of, heads_of, under
+from switchback.backup.segments import LOGS_AT_ONCE, FolderSegments, Source, each
+from switchback.backup.snapshots import damaged_experiments, expiry_of, heads_of, histories_of
 from switchback.errors import FormatError, InputError, UnavailableError
+from switchback.log.chain import Head
 from switchback.log.reach import LostLinkError
-from switchback.log.reports import read_link
-from switchback.schedule.versions import decode_history
+from switchback.log.reports import link_before
 from switchback.server.catalog.catalog import EXPERIMENTS
 from switchback.wording.format import listed
 
@@ -34,7 +36,7 @@ class Saved(NamedTuple):
 
 def save(
     folder: BackupFolder,
-    source: AbstractAsyncContextManager[Fetch],
+    source: AbstractAsyncContextManager[Source],
     ask: Callable[[], Snapshot],
     *,
     verify: bool,
@@ -51,30 +53,30 @@ def save(
 
 async def _save_or_make_room(
     folder: BackupFolder,
-    source: AbstractAsyncContextManager[Fetch],
+    source: AbstractAsyncContextManager[Source],
     ask: Callable[[], Snapshot],
     snapshot: Snapshot,
     earlier: Backup | None,
     verify: bool,
 ) -> Saved:
-    async with source as fetch:
+    async with source as servers:
         try:
-            return await _save(folder, fetch, ask, snapshot, earlier, verify)
+            return await _save(folder, servers, ask, snapshot, earlier, verify)
         except OSError as error:
             covers = expiry_of(snapshot).covers
             if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not any(map(covers, folder.sizes())):
                 raise
         if earlier := folder.load():
-            await _check_has_seals(folder, Unsaved(folder, fetch), snapshot, earlier.snapshot)
+            await _check_has_seals(folder, Unsaved(folder, servers.fetch), snapshot, earlier.snapshot)
             earlier = await without_expired(folder, earlier, snapshot)
         else:
             folder.cut_back_to({})
-        return await _save(folder, fetch, ask, snapshot, earlier, verify)
+        return await _save(folder, servers, ask, snapshot, earlier, verify)
 
 
 async def _save(
     folder: BackupFolder,
-    fetch: Fetch,
+    servers: Source,
     ask: Callable[[], Snapshot],
     snapshot: Snapshot,
     earlier: Backup | None,
@@ -83,18 +85,21 @@ async def _save(
     trusted = earlier
     if earlier and (folder.needs_mending(earlier.packs) or verify or earlier.is_cut_short):
         trusted = None
-    store = FolderSegments(folder, fetch)
+    store = FolderSegments(folder, servers.fetch)
     unproven = folder.unproven(earlier.packs if earlier else {})
     for pack, where in unproven.items():
         await store.write_again(pack, where)
     for start in itertools.count(1):
         try:
+            await _fill_chains(
+                store, servers, heads_of(snapshot), heads_of(earlier.snapshot) if earlier else {}
+            )
             if earlier:
                 await _check_has_seals(folder, store, snapshot, earlier.snapshot)
             await store.complete(snapshot, heads_of(trusted.snapshot) if trusted else {})
-            covers = expiry_of(snapshot).covers
-            await store.fill([ref for ref in trusted.lost if not covers(ref.pack)] if trusted else [])
-            store.lost = {ref for ref in store.lost if not covers(ref.pack)}
+            is_gone = expiry_of(snapshot).is_gone
+            await store.fill([ref for ref in trusted.lost if not is_gone(ref)] if trusted else [])
+            store.lost = {ref for ref in store.lost if not is_gone(ref)}
             if store.lost and expiry_of(ask()).covers_any(store.lost):
                 raise UnavailableError("raw measurements expired meanwhile")
             break
@@ -109,17 +114,23 @@ async def _save(
     cuts = store.lost_links & store.lost
     if earlier and (new_cuts := cuts - set(earlier.lost)):
         raise _would_cut_off(folder, f"no server can read part of {new_cuts.pop().pack}")
-    expiry, sizes = expiry_of(snapshot), folder.sizes()
-    ends = dict(trusted.packs) if trusted else {}
-    # An abandoned start may have asked for more than it got.
-    ends |= {
-        pack: min(max(end, ends.get(pack, 0)), sizes[pack])
-        for pack, end in store.ends.items()
-        if pack in sizes
-    }
-    kept = {pack: end for pack, end in sorted(ends.items()) if not expiry.covers(pack)}
+    covers = expiry_of(snapshot).covers
+    kept = ByPack(each for each in (trusted.packs.items() if trusted else ()) if not covers(each[0]))
+    for pack, end in store.ends().items():
+        if not covers(pack) and (size := folder.size_of(pack)):
+            kept[pack] = min(max(end, kept.get(pack, 0)), size)  # An abandoned start may have asked for more.
+    written = (pack for pack in itertools.chain(store.ends(), unproven) if pack in kept)
     contents = Contents(snapshot, kept, sorted(store.lost, key=attrgetter("pack", "offset")), bool(cuts))
-    return Saved(folder.publish(contents, kept.keys() & {*store.ends, *unproven}), store.fetched_bytes)
+    return Saved(folder.publish(contents, written), store.fetched_bytes)
+
+
+async def _fill_chains(
+    store: FolderSegments, servers: Source, heads: dict[str, Head], known: dict[str, Head]
+) -> None:
+    async def fill(shard: str) -> None:
+        await store.fill_chain(servers, heads[shard].reports, known.get(shard, Head()).reports)
+
+    await each(fill, heads, LOGS_AT_ONCE)
 
 
 async def _check_has_seals(folder: BackupFolder, store: FolderSegments, new: Snapshot, old: Snapshot) -> None:
@@ -132,7 +143,7 @@ async def _check_has_seals(folder: BackupFolder, store: FolderSegments, new: Sna
             if ref is None:
                 raise _left_alone(folder)
             try:
-                ref = (await read_link(store, ref)).previous
+                ref = await link_before(store, ref)
             except LostLinkError as error:
                 raise _would_cut_off(folder, str(error)) from error
 
@@ -144,11 +155,7 @@ def _check_follows(folder: BackupFolder, new: Snapshot, old: Snapshot) -> None:
 
     def decisions(snapshot: Snapshot) -> set[object]:
         found = set[object]()
-        for value in under(snapshot, EXPERIMENTS).values():
-            try:
-                history = decode_history(value)
-            except FormatError:
-                continue  # It is copied as it is, and named.
+        for history in histories_of(snapshot):
             found |= {version.digest for version in history.versions}
             found |= {(history.name, "set aside", one.created_us) for one in history.set_asides}
             found |= {(history.name, "halted")} if history.halted_us is not None else set()

@@ -1,17 +1,19 @@
 """Reading the parts of a snapshot of the metadata."""
 
+from contextlib import suppress
+
 from switchback.api.backup import Snapshot
 from switchback.errors import FormatError
 from switchback.log.chain import HEADS, Head, decode_head
 from switchback.log.policy import Policy
 from switchback.log.retention import policy_in
 from switchback.metadata.store import Entry, Outcome
-from switchback.schedule.versions import decode_history
+from switchback.schedule.versions import History, decode_history
 from switchback.segments.expiry import Expiry
 from switchback.server.catalog.catalog import EXPERIMENTS
 
 
-def under(snapshot: Snapshot, prefix: str) -> dict[str, bytes]:
+def under(snapshot: Snapshot, prefix: str | tuple[str, ...]) -> dict[str, bytes]:
     return {key: value for key, value in snapshot.entries.items() if key.startswith(prefix)}
 
 
@@ -27,6 +29,15 @@ def damaged_experiments(snapshot: Snapshot) -> set[str]:
         except FormatError:
             names.add(key.removeprefix(EXPERIMENTS))
     return names
+
+
+def histories_of(snapshot: Snapshot) -> list[History]:
+    """Those that can be read. `switchback list` reports the others, and they are copied as they are."""
+    histories = []
+    for value in under(snapshot, EXPERIMENTS).values():
+        with suppress(FormatError):
+            histories.append(decode_history(value))
+    return histories
 
 
 def policy_of(snapshot: Snapshot) -> Policy:

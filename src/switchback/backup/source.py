@@ -6,8 +6,8 @@ from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 
-from switchback.api.backup import Wanted
-from switchback.backup.segments import Fetch
+from switchback.api.backup import Chain, Wanted
+from switchback.backup.segments import Source
 from switchback.config import ClientConfig
 from switchback.errors import UnavailableError
 from switchback.http_client.pooled import HttpClient
@@ -19,9 +19,10 @@ SILENCE_S = 20
 
 
 @contextlib.asynccontextmanager
-async def fetching(config: ClientConfig) -> AsyncIterator[Fetch]:
+async def fetching(config: ClientConfig) -> AsyncIterator[Source]:
     async with HttpClient(config.tls(), config.admin_token, connect_timeout_s=4, silence_s=SILENCE_S) as http:
-        yield _Servers(http, config.api).fetch
+        servers = _Servers(http, config.api)
+        yield Source(servers.fetch, servers.chain)
 
 
 class _Servers:
@@ -31,6 +32,17 @@ class _Servers:
         self._http = http
         self._urls = list(urls)
         self._failed: set[str] = set()
+
+    async def chain(self, newest: Ref, known: Ref | None) -> list[Ref]:
+        """It only saves time, so a failure is left for `fetch` to meet."""
+        self._urls.append(self._urls.pop(0))
+        url, body = min(self._urls, key=self._failed.__contains__), msgspec.json.encode(Chain(newest, known))
+        with contextlib.suppress(UnavailableError):
+            return msgspec.json.decode(
+                await self._http.call(url, f"{url}/v1/backup/chain", body), type=list[Ref]
+            )
+        self._failed.add(url)
+        return [newest]
 
     async def fetch(self, refs: Sequence[Ref]) -> bytes:
         """Once every server has failed again and again, zeros will do for what none can read."""

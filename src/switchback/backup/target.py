@@ -21,6 +21,7 @@ from switchback.segments import recent
 from switchback.segments.layout import COPIES, Layout
 from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.replicated.remote import RemoteSegments
+from switchback.segments.replicated.transport import Replica
 from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
 from switchback.server.http.time import ask_time
 from switchback.server.process import open_bucket
@@ -38,7 +39,7 @@ SMALL_PACK_BYTES = 4 << 20
 _ASK_TIME_EVERY_S = 0.2
 
 
-async def _insist(attempt: Callable[[], Awaitable[T]]) -> T:
+async def insist(attempt: Callable[[], Awaitable[T]]) -> T:
     """Whatever goes through here is safe to repeat."""
     for pause_s in range(TRIES):
         await asyncio.sleep(pause_s)
@@ -49,7 +50,7 @@ async def _insist(attempt: Callable[[], Awaitable[T]]) -> T:
     raise failure
 
 
-async def _timed(call: Awaitable[T]) -> T:
+async def timed(call: Awaitable[T]) -> T:
     try:
         return await asyncio.wait_for(call, CALL_TIMEOUT_S)
     except TimeoutError:
@@ -60,17 +61,20 @@ class Target:
     def __init__(self, install: Install, cleanup: contextlib.AsyncExitStack) -> None:
         manifest = install.manifest()
         self._peers = running_peers(install.bundle(manifest.servers[0].name).tls(), manifest.servers)
-        home, self._layout = self._peers[0].name, Layout.of(self._peers)
+        home, self.layout = self._peers[0].name, Layout.of(self._peers, min(2, len(self._peers)))
         self._transport = HttpsTransport(install.bundle(home).tls(), manifest.server_token)
         cleanup.push_async_callback(self._transport.close)
-        self._bucket: S3Segments | None = (
+        self.bucket: S3Segments | None = (
             open_bucket(manifest.s3, manifest.id, self.transact) if manifest.s3 else None
         )
         self._may_lose = not manifest.s3.is_known_to_sync if manifest.s3 else False
         self._made: dict[str, bytes] = {}
         """The objects of `put`, if the store may lose them."""
-        self._disks = RemoteSegments(home, lambda: self._peers, min(2, len(self._peers)), self._transport)
-        cleanup.push_async_callback(self._disks.close)
+        self.disks = RemoteSegments(home, lambda: self._peers, min(2, len(self._peers)), self._transport)
+        cleanup.push_async_callback(self.disks.close)
+
+    def replicas(self) -> dict[str, Replica]:
+        return {peer.name: self._transport.to(peer) for peer in self._peers}
 
     async def now_us(self) -> int:
         return await self._time_us(self._peers[0])
@@ -86,11 +90,11 @@ class Target:
 
     async def _time_us(self, peer: Peer) -> int:
         async def ask() -> int:
-            if (now := (await _timed(ask_time(self._transport, peer))).fleet) is None:
+            if (now := (await timed(ask_time(self._transport, peer))).fleet) is None:
                 raise UnavailableError(f"{peer.name} does not know fleet time")
             return now.high_us
 
-        return await _insist(ask)
+        return await insist(ask)
 
     async def transact(
         self,
@@ -101,13 +105,13 @@ class Target:
     ) -> Outcome:
         """A compare may fail because an earlier try of this very call succeeded."""
         body = msgspec.msgpack.encode(checked(expect, put, (), read))
-        answer = await _insist(lambda: _timed(self._transport.call(self._peers[0], "POST", "metadata", body)))
+        answer = await insist(lambda: timed(self._transport.call(self._peers[0], "POST", "metadata", body)))
         return msgspec.msgpack.decode(answer, type=Outcome)
 
     async def put(
         self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
     ) -> list[Ref]:
-        refs = await _insist(lambda: (self._bucket or self._disks).put(kind, segments, group))
+        refs = await insist(lambda: (self.bucket or self.disks).put(kind, segments, group))
         if refs and self._may_lose:
             self._made[refs[0].pack], _ = packs.encode(refs[0].pack, 0, segments)
         return refs
@@ -116,13 +120,13 @@ class Target:
         self, folder: BackupFolder, sizes: Mapping[str, int], needed: Mapping[str, Spans], progress: Progress
     ) -> None:
         """Until every object has been read back after a power cut could take it. See `segments.recent`."""
-        if not (self._may_lose and (bucket := self._bucket)):
+        if not (self._may_lose and (bucket := self.bucket)):
             return
         made, lost = list(self._made), set[str]()
 
         async def put_again(pack: str) -> None:
             data = self._made[pack]
-            await _insist(lambda: bucket.put_pack(pack, data, ((0, len(data)),), lost.add))
+            await insist(lambda: bucket.put_pack(pack, data, ((0, len(data)),), lost.add))
 
         for _ in range(TRIES):
             progress(f"Waiting {recent.WRITTEN_OUT_S:.0f} s for the store to write its objects to disk.")
@@ -150,7 +154,7 @@ class Target:
         """
 
         async def take(pack: str) -> None:
-            bucket, good = self._bucket, union()
+            bucket, good = self.bucket, union()
             whole = await asyncio.to_thread(folder.read, pack, 0, sizes[pack]) if bucket else b""
 
             async def read(offset: int, size: int) -> bytes:
@@ -167,14 +171,14 @@ class Target:
                     f"packs/{pack} passed its check, and then read wrongly at offset {left[0][0]:,}."
                 )
             if bucket:
-                await _insist(lambda: bucket.put_pack(pack, whole, good, on_lack))
+                await insist(lambda: bucket.put_pack(pack, whole, good, on_lack))
 
         await each(take, (pack for pack, size in sizes.items() if size <= SMALL_PACK_BYTES), 16)
         await each(take, (pack for pack, size in sizes.items() if size > SMALL_PACK_BYTES), 3)
 
     async def _write(self, pack: str, offset: int, frames: bytes) -> None:
         async def write(peer: Peer) -> None:
-            await _insist(lambda: _timed(self._transport.to(peer).write(pack, offset, frames)))
+            await insist(lambda: timed(self._transport.to(peer).write(pack, offset, frames)))
 
         named = {peer.name: peer for peer in self._peers}
-        await each(write, [named[name] for name in self._layout.holders(pack, named)], COPIES)
+        await each(write, [named[name] for name in self.layout.holders(pack, named)], COPIES)

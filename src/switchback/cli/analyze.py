@@ -8,8 +8,8 @@ from typing import Literal
 
 import click
 
-from switchback.analysis.by_label import breakdown
-from switchback.analysis.decision import analyze
+from switchback.analysis.estimates.by_label import breakdown
+from switchback.analysis.verdicts.decision import analyze
 from switchback.analysis_files.formats import COLUMNS
 from switchback.analysis_files.grid import read_grid
 from switchback.cli.output import json_option, note
@@ -86,7 +86,7 @@ def analyze_command(
         block_us=block_us,
         washout_us=block_us * washout_slices // grid.counts.shape[2],
     )
-    results = analyze(table)
+    results = analyze(table, of_file=True)
     found = breakdown(table, by, grid.series_by_value(table), len(grid.by_value)) if by else None
     show(results, detail, as_json, breakdown=found)
     if exit_code:

@@ -42,7 +42,7 @@ def backup(folder: Path, verify: bool, as_json: bool) -> None:
         lambda: client.get("/v1/backup/snapshot", type=Snapshot, reads_format=LATEST_FORMAT),
         verify=verify,
     )
-    size_bytes, snapshot = sum(saved.packs.values()), saved.snapshot
+    size_bytes, snapshot = saved.size_bytes, saved.snapshot
     if as_json:
         sizes = {"bytes": size_bytes, "fetched_bytes": fetched_bytes}
         print_json({"backup": saved.id, "at_us": snapshot.at_us, "revision": snapshot.revision, **sizes})

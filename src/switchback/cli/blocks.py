@@ -1,6 +1,11 @@
 """`blocks`, `nodes` and `mark`: what is sealed, whom the rest waits for, and how to stop waiting."""
 
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from copy import copy
+from functools import cache
+from itertools import chain
+from queue import SimpleQueue
 
 import click
 import msgspec
@@ -27,6 +32,7 @@ from switchback.wording.concerns import is_dead
 from switchback.wording.states import tell
 
 _NAMES_SHOWN = 3
+_CLUSTERS_A_CALL, _CALLS_AT_ONCE = 16, 6
 
 
 def sealed_blocks(
@@ -37,13 +43,61 @@ def sealed_blocks(
     end_block: int | None = None,
 ) -> Iterator[SealedBlock]:
     """In order of cluster and block. It has every block that was sealed before the call."""
-    query = {"cluster": list(clusters), "first_block": first_block, "end_block": end_block}
-    after = None
-    while True:
-        page = client.get(f"/v1/experiments/{segment(name)}/blocks", type=BlockPage, after=after, **query)
+    for page in _pages(client, name, clusters, first_block, end_block):
         yield from page.blocks
+
+
+def all_sealed_blocks(
+    client: Client, name: str, clusters: Sequence[str], first_block: int, end_block: int | None
+) -> list[SealedBlock]:
+    """As `sealed_blocks`. The clusters of a long run are dealt to all the servers, which answer at once."""
+    pages = _pages(client, name, clusters, first_block, end_block)
+    first = next(pages)
+    if first.next is None or len({each.cluster for each in first.blocks}) > _CLUSTERS_A_CALL:
+        return [each for page in (first, *pages) for each in page.blocks]
+    names = client.get(f"/v1/experiments/{segment(name)}/clusters", type=list[str], cluster=clusters)
+    names = [each for each in names if each >= first.blocks[-1].cluster]
+    free = SimpleQueue[Client]()
+    for _ in range(_CALLS_AT_ONCE):
+        free.put(client := copy(client))
+        client.turn()
+
+    def fetch(at: int) -> list[SealedBlock]:
+        own, some = free.get(), names[at : at + _CLUSTERS_A_CALL]
+        try:
+            rest = _pages(own, name, some, first_block, end_block, first.next)
+            return [each for page in rest for each in page.blocks]
+        finally:
+            free.put(own)
+
+    with ThreadPoolExecutor(_CALLS_AT_ONCE) as pool:
+        return list(chain(first.blocks, *pool.map(fetch, range(0, len(names), _CLUSTERS_A_CALL))))
+
+
+def _pages(
+    client: Client,
+    name: str,
+    clusters: Sequence[str],
+    first_block: int,
+    end_block: int | None,
+    after: str | None = None,
+) -> Iterator[BlockPage]:
+    query = {"cluster": list(clusters), "first_block": first_block, "end_block": end_block}
+    while True:
+        yield (
+            page := client.get(
+                f"/v1/experiments/{segment(name)}/blocks", type=BlockPage, after=after, **query
+            )
+        )
         if (after := page.next) is None:
             return
+
+
+_LOST = {
+    "restore": "in a restore",
+    "lost_segment": "with a segment that was given up",
+    "rollback": "when the servers came back from older disks",
+}
 
 
 @click.command()
@@ -62,16 +116,21 @@ def blocks(
     if block is not None and len(clusters) == 1:
         story = client.get(f"{root}/clusters/{segment(clusters[0])}/blocks/{block}", type=Story)
         return print_json(story) if as_json else _print_story(story)
-    sealed = list(
-        sealed_blocks(client, name, clusters, block or first_block or 0, None if block is None else block + 1)
-    )
+    end_block = None if block is None else block + 1
+    sealed = all_sealed_blocks(client, name, clusters, block or first_block or 0, end_block)
     if as_json:
         return print_json(sealed)
     if sealed:
         _print_sealed(sealed)
     else:
         say("No sealed blocks.")
-    if loss := client.get(root, type=Summary).loss:
+    summary = client.get(root, type=Summary)
+    for gap in summary.gaps:
+        firsts = sorted(gap.first_blocks.items())
+        if spans := [(c, first, gap.end_block - 1) for c, first in firsts if not clusters or c in clusters]:
+            say(f"\nLost {_LOST[gap.cause]}:")
+            print_table(("CLUSTER", "FROM BLOCK", "TO BLOCK"), spans)
+    if loss := summary.loss:
         lost = {c: first for c, first in sorted(loss.first_blocks.items()) if not clusters or c in clusters}
         say(f"\nLost in the restore of {format_instant(loss.restored_us)}:")
         print_table(("CLUSTER", "FROM BLOCK"), lost.items())
@@ -154,6 +213,7 @@ def _seconds(duration_us: int) -> str:
 
 
 def _print_sealed(sealed: Sequence[SealedBlock]) -> None:
+    instant = cache(format_instant)
     print_table(
         (
             "CLUSTER",
@@ -171,9 +231,14 @@ def _print_sealed(sealed: Sequence[SealedBlock]) -> None:
         ),
         (
             (
-                *(b.cluster, b.block, b.arm, format_instant(b.start_us)),
+                *(b.cluster, b.block, b.arm, instant(b.start_us)),
                 *(b.counts.included, b.counts.washout, b.counts.excluded, b.late),
-                *(b.roster_size, len({gap.stream for gap in b.missing}), b.gone, b.digest[:12]),
+                *(
+                    b.roster_size,
+                    len({gap.stream for gap in b.missing}) if b.missing else 0,
+                    b.gone,
+                    b.digest[:12],
+                ),
             )
             for b in sealed
         ),
@@ -222,6 +287,9 @@ def _print_story(story: Story) -> None:
         ],
         ("DIED OR GOT STUCK", "STREAM", "LAST WELL"): [
             (d.node, d.stream, format_instant(d.alive_us)) for d in story.detail.died
+        ],
+        ("VANISHED OR BEGAN AGAIN", "SERIES", "LAST SAMPLE"): [
+            (v.selector, v.series, format_instant(v.last_us)) for v in story.detail.vanishings
         ],
         ("GONE NODE", "STREAM", "SINCE"): [
             (g.node, g.stream, format_instant(g.since_us)) for g in story.detail.gone

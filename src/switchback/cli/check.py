@@ -1,6 +1,6 @@
 """`create --check`: what each metric reads now, and who would apply each setting."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -8,7 +8,9 @@ import msgspec
 from switchback.api.checks import CheckRequest, ClusterCheck, MetricReading
 from switchback.cli.client import Client
 from switchback.errors import NotFoundError
+from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.implied import with_implied
 from switchback.schedule.rules import suggestion
 from switchback.wording.format import count, listed, number
 
@@ -31,9 +33,7 @@ class Findings(msgspec.Struct):
     unchecked: list[str] = []
 
 
-def check_fleet(experiment: Experiment, client: Client, *, needs_caches: bool) -> Findings:
-    request = CheckRequest(experiment.control, experiment.treatment, experiment.series_rules)
-
+def ask_clusters(client: Client, clusters: Collection[str], request: CheckRequest) -> Checks:
     def ask(cluster: str) -> ClusterCheck:
         try:
             return client.post(f"/v1/clusters/{cluster}/check", request, type=ClusterCheck)
@@ -41,7 +41,18 @@ def check_fleet(experiment: Experiment, client: Client, *, needs_caches: bool) -
             return ClusterCheck()
 
     with ThreadPoolExecutor(_AT_ONCE) as pool:
-        checks = dict(zip(experiment.weights, pool.map(ask, experiment.weights), strict=True))
+        return dict(zip(clusters, pool.map(ask, clusters), strict=True))
+
+
+def check_fleet(experiment: Experiment, client: Client, *, needs_caches: bool) -> Findings:
+    request = CheckRequest(
+        experiment.control,
+        experiment.treatment,
+        experiment.series_rules,
+        experiment.candidates,
+        experiment.may_evict,
+    )
+    checks = ask_clusters(client, experiment.weights, request)
     found, live = Findings(), {cluster: check for cluster, check in checks.items() if check.nodes}
     for cluster, check in checks.items():
         found.problems += [
@@ -53,7 +64,9 @@ def check_fleet(experiment: Experiment, client: Client, *, needs_caches: bool) -
         found.unchecked.append(f"No node is connected in {listed(empty)}.")
     if live:
         _check_settings(experiment, live, found)
+        _check_washout(experiment, live, found)
         _check_metrics(experiment, live, found)
+        found.metrics += _implied(experiment, live)
     return found
 
 
@@ -67,7 +80,8 @@ def _check_settings(experiment: Experiment, checks: Checks, found: Findings) -> 
             who.append(f"Agents drive it on {listed(cache.cache for cache in caches)}.")
             if not any(cache.problem for cache in caches):
                 tried = all(cache.tried_treatment for cache in caches)
-                who.append(f"Each is on control{', and can take treatment' * tried}.")
+                others = "every candidate" if experiment.candidates else "treatment"
+                who.append(f"Each is on control{f', and can take {others}' * tried}.")
             if untried := [cache.cache for cache in caches if not (cache.tried_treatment or cache.problem)]:
                 found.unchecked.append(
                     f"Whether {listed(untried)} would take the treatment's {setting}, since only applying it "
@@ -91,12 +105,27 @@ def _check_settings(experiment: Experiment, checks: Checks, found: Findings) -> 
         found.settings.append(Finding(setting, " ".join(who) or "Its agents gave no answer."))
 
 
+def _check_washout(experiment: Experiment, checks: Checks, found: Findings) -> None:
+    """What a change excludes beyond the washout falls on the arm that is slower to roll out."""
+    targets = (each for check in checks.values() for each in check.caches if each.settings)
+    if slow := [each for each in targets if each.converges_us > experiment.washout_us]:
+        washout_us = max(each.converges_us for each in slow)
+        washout, block = map(
+            format_duration, (washout_us, washout_us + experiment.block_us - experiment.washout_us)
+        )
+        found.problems.append(
+            f"A change of {listed({each.cache for each in slow})} may take {washout}, which outlasts the "
+            f'washout. Write washout = "{washout}" and block = "{block}", or give its agent a shorter '
+            "--converges-within."
+        )
+
+
 def _check_metrics(experiment: Experiment, checks: Checks, found: Findings) -> None:
     rules = {rule.metric: rule for rule in experiment.series_rules}
     companions = {name for rule in rules.values() for name in rule.companions}
     if silent := [f"{name} of {cluster}" for cluster, check in checks.items() for name in check.silent]:
         found.unchecked.append(f"The series that {listed(silent)} reads, since it gave no answer.")
-    for metric in (name for name in experiment.recorded_metrics if name not in companions):
+    for metric in (name for name in experiment.expected_metrics if name not in companions):
         by_cluster = {
             cluster: [r for r in (check.series if metric in rules else check.recorded) if r.metric == metric]
             for cluster, check in checks.items()
@@ -121,6 +150,14 @@ def _check_metrics(experiment: Experiment, checks: Checks, found: Findings) -> N
             why = "nothing has been recorded there lately"
         if unseen:
             found.unchecked.append(f"{metric} in {listed(unseen)}, since {why}.")
+
+
+def _implied(experiment: Experiment, checks: Checks) -> Iterator[Finding]:
+    for name, metric in with_implied(experiment, None).metrics.items():
+        readings = [each for check in checks.values() for each in check.recorded if each.metric == name]
+        if metric.implied and readings:
+            guards = "It is a guardrail of a new experiment, though the file does not list it."
+            yield Finding(name, f"{_reading(readings, '', False)} {guards}")
 
 
 def _blind_series(metric: str, by_cluster: Mapping[str, list[MetricReading]]) -> Iterator[str]:

@@ -2,7 +2,7 @@
 
 import click
 
-from switchback.api.status import JUMP_US, Jump
+from switchback.api.status import JUMP_US, Clocks
 from switchback.cli.client import Client
 from switchback.cli.output import json_option, print_json, say
 from switchback.clock import SECOND_US
@@ -17,18 +17,25 @@ def clock(accept: bool, as_json: bool) -> None:
 
     Fleet time does not jump to them by itself, in case they are wrong.
     """
-    jump = Client().post("/v1/clock", {}, type=Jump) if accept else Client().get("/v1/clock", type=Jump)
+    jump = Client().post("/v1/clock", {}, type=Clocks) if accept else Client().get("/v1/clock", type=Clocks)
     if as_json:
         return print_json(jump)
     say(f"Fleet time is {format_instant(jump.from_us // SECOND_US * SECOND_US)}.")
+    for name, ahead_us in sorted(jump.strays_us.items()):
+        say(f"The wall clock of {name} is {_apart(ahead_us)} most servers'. Check its NTP.")
+    most = "The other servers' wall clocks" if jump.strays_us else "The servers' wall clocks"
     if abs(jump.by_us) <= JUMP_US:
-        return say("The servers' wall clocks agree with it.")
-    apart = format_duration(round(abs(jump.by_us) / SECOND_US) * SECOND_US)
-    say(f"The servers' wall clocks are {apart} {'ahead of' if jump.by_us > 0 else 'behind'} it.")
+        return say(f"{most} agree with fleet time.")
+    say(f"{most} are {_apart(jump.by_us)} fleet time.")
     if accept:
         say("It will jump to them within a few seconds.")
     else:
         say("If they are wrong, set them. If not, add --accept.")
+
+
+def _apart(ahead_us: int) -> str:
+    distance = format_duration(round(abs(ahead_us) / SECOND_US) * SECOND_US)
+    return f"{distance} {'ahead of' if ahead_us > 0 else 'behind'}"
 
 
 COMMANDS = [clock]

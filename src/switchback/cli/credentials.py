@@ -32,13 +32,13 @@ out_option = click.option(
 
 @click.group()
 def credentials() -> None:
-    """Issue, list, rotate and revoke credentials. All need an admin's."""
+    """Issue, list, rotate and revoke credentials. All need an admin of the whole install."""
 
 
 @credentials.command()
 @click.argument("role", type=click.Choice(get_args(Role)))
 @click.option(
-    "--cluster", "clusters", multiple=True, help="A node's cluster; * is any text. May be repeated."
+    "--cluster", "clusters", multiple=True, help="Limit it to these clusters; * is any text. May be repeated."
 )
 @click.option("--label", default="", help="Who or what it is for.")
 @out_option
@@ -142,7 +142,9 @@ def _fresh_token(client: Client, role: str, out: Path | None) -> Iterator[str]:
     token = new_token()
     if out:
         config = ClientConfig(
-            ingest=client.config.ingest, api=client.config.api, authority=client.config.authority
+            ingest=client.config.ingest,
+            api=client.config.api,
+            authority=client.config.authority,
         )
         try:
             with open(out, "xb", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:

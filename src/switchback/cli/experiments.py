@@ -3,6 +3,7 @@
 import os
 import secrets
 from typing import BinaryIO
+from urllib.parse import urlencode
 
 import click
 import msgspec
@@ -13,16 +14,17 @@ from switchback.cli.check import Findings, check_fleet
 from switchback.cli.client import Client, NoServerError, decode_answer, segment
 from switchback.cli.options import clusters_option
 from switchback.cli.output import clean, itemized, json_option, note, print_json, print_table, say
-from switchback.cli.short_keep import is_short_keep, refuse_short_keep
 from switchback.config import CONFIG_VARIABLE
 from switchback.errors import InputError, NotFoundError, SwitchbackError, UnavailableError
 from switchback.schedule import rules
-from switchback.schedule.changes import Change
+from switchback.schedule.candidates import opened
+from switchback.schedule.changes import Change, halt_reason
 from switchback.schedule.durations import format_duration, format_instant, format_second
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.files import MAX_FILE_BYTES, ExperimentFile, parse_experiment
 from switchback.schedule.versions import Version
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary
+from switchback.wording.candidates import describe_screen
 from switchback.wording.disk import outlook
 from switchback.wording.states import LABELS, phase_of, standing
 
@@ -33,9 +35,7 @@ _FILE_FIELDS = {"weights": "clusters", "blocks": "duration", "control": "arms", 
 _NODE_SWITCH = "To halt the nodes of one machine with no server, create the file /etc/switchback/halt on it."
 
 file_argument = click.argument("file", type=click.File("rb"))
-force_option = click.option(
-    "--force", is_flag=True, help="Allow disks that are forecast to fill, and a `keep_raw` of under a day."
-)
+force_option = click.option("--force", is_flag=True, help="Go ahead even if the disks are forecast to fill.")
 
 
 @click.command()
@@ -53,25 +53,16 @@ def create(file: BinaryIO, check: bool, caches: bool, offline: bool, force: bool
         raise InputError(f"--{'caches' if caches else 'offline'} only checks, so it needs --check.")
     if caches and offline:
         raise InputError("--caches asks the agents, so it cannot go with --offline.")
-    if not force:
-        _check_keep_raw(experiment, file)
     if check:
         try:
             rules.check_sealing_rate(experiment)
             rules.check_counters(experiment)
             experiment = rules.with_like_arms(experiment)
+            opened(experiment)
         except InputError as error:
             raise InputError(f"{file.name}: {error}") from error
-        return _show_check(experiment, _findings(experiment, caches, offline), as_json)
-    change = _submit("/v1/experiments", read, file, force)
-    if as_json:
-        print_json(change)
-    elif change.changed:
-        say(f"Created {change.name}: {_describe(experiment)}")
-        if change.disk:
-            say(outlook(change.disk))
-    else:
-        say(f"{change.name} already exists with this content, as version {change.version}. Nothing changed.")
+        return _show_check(experiment, read.starts_now, _findings(experiment, caches, offline), as_json)
+    _show_change(_submit("/v1/experiments", read, file, force), read, as_json)
 
 
 @click.command()
@@ -81,10 +72,29 @@ def create(file: BinaryIO, check: bool, caches: bool, offline: bool, force: bool
 def edit(file: BinaryIO, force: bool, as_json: bool) -> None:
     """Give an experiment a new version, from its first block that is not frozen. FILE is the whole file."""
     read = _read(file)
-    path, keep_us = f"/v1/experiments/{segment(read.experiment.name)}", read.experiment.keep_raw_us
-    if keep_us and not force and keep_us != _forced_keep_raw_us(path):
-        _check_keep_raw(read.experiment, file)
-    change = _submit(f"{path}/edit", read, file, force)
+    _show_change(_submit(f"{_path(read)}/edit", read, file, force), read, as_json)
+
+
+@click.command()
+@file_argument
+@force_option
+@json_option
+def apply(file: BinaryIO, force: bool, as_json: bool) -> None:
+    """Create the experiment in FILE, or edit it if it exists. It is safe to repeat."""
+    read = _read(file)
+    _show_change(_submit(f"{_path(read)}/apply", read, file, force), read, as_json)
+    if not as_json and (summary := Client().get(_path(read), type=Summary)).state not in (
+        "waiting",
+        "running",
+    ):
+        say(f"{_state(summary)} To run it again, give it a new name.")
+
+
+def _path(read: ExperimentFile) -> str:
+    return f"/v1/experiments/{segment(read.experiment.name)}"
+
+
+def _show_change(change: Change, read: ExperimentFile, as_json: bool) -> None:
     when = f"block {change.first_block}, at {format_instant(change.effective_us)}"
     if as_json:
         print_json(change)
@@ -92,6 +102,11 @@ def edit(file: BinaryIO, force: bool, as_json: bool) -> None:
         say(f"The webhook of {change.name} is {'set' if read.webhook else 'removed'}, from now on.")
     elif not change.changed:
         say(f"Nothing changed: version {change.version} of {change.name} already says this, from {when}.")
+    elif change.version == 1:
+        stored = msgspec.structs.replace(read.experiment, start_us=change.effective_us)
+        say(f"Created {change.name}: {_describe(opened(stored.newly_laid_out()))}")
+        if change.disk:
+            say(outlook(change.disk))
     elif change.first_block == change.blocks:
         say(f"Version {change.version} of {change.name} takes effect by ending it before {when}.")
     else:
@@ -100,15 +115,17 @@ def edit(file: BinaryIO, force: bool, as_json: bool) -> None:
 
 @click.command()
 @click.argument("name")
+@click.option("--reason", default="", metavar="TEXT", help="Why, for the history, the page and the webhook.")
 @json_option
-def halt(name: str, as_json: bool) -> None:
+def halt(name: str, reason: str, as_json: bool) -> None:
     """Put an experiment's nodes on control, and wait until they confirm it. This is final."""
     client = Client()
     if not (token := client.config.admin_token or client.config.halt_token):
         raise InputError("This command needs `admin_token` or `halt_token` in the client configuration.")
+    query = "?" + urlencode({"reason": halt_reason(reason)}, errors="replace")
     try:
         summary = client.call(
-            "POST", f"/v1/experiments/{segment(name)}/halt", type=Summary, token=token, urgent=True
+            "POST", f"/v1/experiments/{segment(name)}/halt{query}", type=Summary, token=token, urgent=True
         )
     except NoServerError as error:
         answers = {server: decode_answer(body, PartialHalt) for server, body in error.answers.items()}
@@ -211,20 +228,6 @@ def _read(file: BinaryIO) -> ExperimentFile:
     return read
 
 
-def _check_keep_raw(experiment: Experiment, file: BinaryIO) -> None:
-    refuse_short_keep(experiment.keep_raw_us, f"{file.name}: `keep_raw`", _lasts_us(experiment))
-
-
-def _forced_keep_raw_us(path: str) -> int | None:
-    """The present one, if it has needed --force already."""
-    present = Client().get(f"{path}/schedule", type=ScheduleView, blocks=1).versions[-1].experiment
-    return present.keep_raw_us if is_short_keep(present.keep_raw_us, _lasts_us(present)) else None
-
-
-def _lasts_us(experiment: Experiment) -> int:
-    return experiment.end_us - experiment.start_us
-
-
 def _findings(experiment: Experiment, needs_caches: bool, offline: bool) -> Findings:
     """A file can be checked where no server can be asked, and the answer then says so."""
     if needs_caches:
@@ -238,12 +241,16 @@ def _findings(experiment: Experiment, needs_caches: bool, offline: bool) -> Find
     return Findings(unchecked=[f"What its metrics read, and who would apply its settings, because {why}."])
 
 
-def _show_check(experiment: Experiment, found: Findings, as_json: bool) -> None:
+def _fields(experiment: Experiment, starts_now: bool) -> dict[str, object]:
+    return {**msgspec.to_builtins(experiment), **({"start_us": None} if starts_now else {})}
+
+
+def _show_check(experiment: Experiment, starts_now: bool, found: Findings, as_json: bool) -> None:
     """The JSON is the experiment alone, since scripts pass it on to the API."""
     if as_json:
-        print_json(experiment)
+        print_json(_fields(experiment, starts_now))
     else:
-        say(f"{experiment.name} is valid: {_describe(experiment)}")
+        say(f"{experiment.name} is valid: {_describe(opened(experiment.newly_laid_out()))}")
     for title, lines in (
         ("Its metrics read now:", [f"{each.name}: {each.text}" for each in found.metrics]),
         ("Its settings:", [f"{each.name}: {each.text}" for each in found.settings]),
@@ -258,7 +265,7 @@ def _show_check(experiment: Experiment, found: Findings, as_json: bool) -> None:
 
 def _submit(path: str, read: ExperimentFile, file: BinaryIO, force: bool) -> Change:
     client = Client()
-    fields = msgspec.to_builtins(read.experiment)
+    fields = _fields(read.experiment, read.starts_now)
     if not read.names_coin:
         del fields["coin"]
     body = {"experiment": fields, "request": secrets.token_hex(16), "webhook": read.webhook}
@@ -287,7 +294,8 @@ def _describe(experiment: Experiment) -> str:
         f"{format_duration(experiment.block_us)} with a washout of {format_duration(experiment.washout_us)}, "
         f"{experiment.coin} coin, {holds},\n"
         f"from {format_instant(experiment.start_us)} to {format_instant(experiment.end_us)}.{raw}"
-    )
+        f"\n{describe_screen(experiment)}"
+    ).rstrip()
 
 
 def _state(summary: Summary) -> str:
@@ -349,6 +357,11 @@ def _print_arms(view: ScheduleView, clusters: list[str]) -> None:
             ((cluster, *(row[g : g + GROUP_BLOCKS] for g in groups)) for cluster, row in rows.items()),
         )
     say("\nC control, T treatment, - not in the experiment. Lower case is not frozen yet.")
+    screen = view.versions[-1].experiment.screen
+    for step in {step.first_block: step for step in screen.steps}.values() if screen else ():
+        letters = "12345678" if len(step.running) > 1 else "T"
+        keys = (f"{letter} is {name}" for letter, name in zip(letters, step.running, strict=False))
+        say(f"From block {step.first_block:,}, {', '.join(keys)}.")
     if count < view.blocks or len(clusters) < len(view.arms):
         say(
             f"Shown: {count:,} of {view.blocks:,} blocks, {len(clusters):,} of {len(view.arms):,} clusters. "
@@ -356,4 +369,4 @@ def _print_arms(view: ScheduleView, clusters: list[str]) -> None:
         )
 
 
-COMMANDS = [create, edit, halt, list_experiments, schedule]
+COMMANDS = [create, edit, apply, halt, list_experiments, schedule]

@@ -122,7 +122,7 @@ def fleet(record: Path | None, as_json: bool, **options: Any) -> None:
     with on_interrupt(running.stop), running:
         report = running.run(_show_progress)
     if record_file:
-        write_rows(rows(running.tally), record_file)
+        write_rows(rows(running.tally, running.histories), record_file)
     if as_json:
         print_json(report)
     else:

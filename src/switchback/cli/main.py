@@ -33,6 +33,7 @@ COMMANDS = {
     "plan": ("plan", "Work out how long an experiment must run."),
     "create": ("experiments", "Create an experiment from a file."),
     "edit": ("experiments", "Change an experiment's future blocks."),
+    "apply": ("experiments", "Create or edit an experiment. Safe to repeat."),
     "halt": ("experiments", "Put an experiment's nodes on control, for good."),
     "list": ("experiments", "List the experiments."),
     "schedule": ("experiments", "Show an experiment's versions, horizon and arms."),
@@ -47,6 +48,7 @@ COMMANDS = {
     "page": ("page", "Open the web page, with no certificate warning."),
     "analyze": ("analyze", "Analyze a finished experiment from a CSV file."),
     "agent": ("agent", "Drive a service's settings, or serve apps in other languages."),
+    "relay": ("relay", "Serve every Go, Java or Python process on this machine."),
     "fleet": ("fleet", "Run a stand-in fleet against the servers."),
 }
 OTHER_WORDS = {"start": ["create", "up"], "stop": ["halt", "down"], "delete": ["halt"], "update": ["edit"]}

@@ -31,21 +31,21 @@ def itemized(first: str, lines: Sequence[str]) -> str:
 
 def print_json(value: Any) -> None:
     text = msgspec.json.format(msgspec.json.encode(value)).decode()
-    click.echo(re.sub(f"[{UNSAFE_IN_JSON}]", lambda match: f"\\u{ord(match[0]):04x}", text).encode())
+    if not text.isascii() or "\x7f" in text:
+        text = re.sub(f"[{UNSAFE_IN_JSON}]", lambda match: f"\\u{ord(match[0]):04x}", text)
+    click.echo(text.encode())
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Aligned columns, never cut or wrapped, so that they survive a pipe. Numbers go to the right."""
-    body = list(rows)
-    lines = [headers, *([f"{cell:,}" if type(cell) is int else clean(cell) for cell in row] for row in body)]
-    widths = [max(len(line[i]) for line in lines) for i in range(len(headers))]
-    numeric = [any(type(row[i]) in (int, float) for row in body) for i in range(len(headers))]
-    click.echo(
-        "\n".join(
-            "  ".join(
-                cell.rjust(width) if right else cell.ljust(width)
-                for cell, width, right in zip(line, widths, numeric, strict=True)
-            ).rstrip()
-            for line in lines
-        )
-    )
+    columns = map(_aligned, zip(headers, *rows, strict=True))
+    click.echo("\n".join(map(str.rstrip, map("  ".join, zip(*columns, strict=True)))))
+
+
+def _aligned(column: Sequence[object]) -> list[str]:
+    texts = [f"{cell:,}" if type(cell) is int else str(cell) for cell in column]
+    if not "".join(texts).isprintable():
+        texts = list(map(clean, texts))
+    pad = str.rjust if {int, float} & set(map(type, column)) else str.ljust
+    width = max(map(len, texts))
+    return [pad(text, width) for text in texts]

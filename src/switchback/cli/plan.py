@@ -12,26 +12,29 @@ import click
 import msgspec
 import numpy as np
 
-from switchback.analysis import pilot
-from switchback.analysis.planning import (
+from switchback.analysis.candidates.planning import after_screen, screen_us_before, with_screen
+from switchback.analysis.inputs.table import Floats
+from switchback.analysis.plans import pilot
+from switchback.analysis.plans.planning import (
     BYTES_PER_MEASUREMENT,
     BYTES_WITH_PRECISION,
     Plan,
     Question,
     recommend,
 )
-from switchback.analysis.table import Floats
 from switchback.analysis_files.grid import read_grid
+from switchback.api.checks import CheckRequest
 from switchback.api.totals import TotalsView
+from switchback.cli.check import ask_clusters
 from switchback.cli.client import Client, segment
 from switchback.cli.options import read_duration_us
 from switchback.cli.output import json_option, note, print_json, print_table, say
-from switchback.errors import InputError
+from switchback.errors import InputError, SwitchbackError
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import UNITS_US, format_duration, format_second
 from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US, Metric
 from switchback.spans import minus, union
-from switchback.wire.limits import NAME_PATTERN
+from switchback.wire.limits import MAX_CANDIDATES, NAME_PATTERN
 from switchback.wording.format import size
 
 DEFAULT_BLOCK_US = UNITS_US["h"]
@@ -127,7 +130,7 @@ class _Past:
 @click.option(
     "--coin",
     type=click.Choice(get_args(Coin)),
-    help="With --settles-within, matched is quicker if the clusters share nothing that the change acts on.",
+    help="The coin matched is quicker if the clusters share nothing that the change acts on.",
 )
 @click.option(
     "--settles-within",
@@ -135,6 +138,19 @@ class _Past:
     metavar="TIME",
     callback=read_duration_us,
     help="How soon the change settles, if you know. The plan is then shorter.",
+)
+@click.option(
+    "--converges-within",
+    "converges_us",
+    metavar="TIME",
+    callback=read_duration_us,
+    help="How long a flip may take. The washout covers it. [default: ask agents, for --history or --from]",
+)
+@click.option(
+    "--candidates",
+    type=click.IntRange(1, MAX_CANDIDATES),
+    default=1,
+    help="How many arms there are beside control. The plan leaves time to screen them.",
 )
 @json_option
 def plan_command(
@@ -157,6 +173,8 @@ def plan_command(
     hold_us: int | None,
     coin: Coin | None,
     settles_within_us: int | None,
+    converges_us: int | None,
+    candidates: int,
     as_json: bool,
 ) -> None:
     """Recommend a block, washout and duration, from history, an A/A run or a pilot.
@@ -190,10 +208,11 @@ def plan_command(
         past = _from_totals(Client().get(f"/v1/totals?{urlencode(query, doseq=True)}", type=TotalsView))
 
     notes = [past.advice] if block_us is None and washout_us is None else []
-    if washout_us is None:
-        washout_us = past.washout_us if block_us in (None, past.block_us) else (block_us or 0) // 2
+    if converges_us is None:
+        converges_us = _ask_agents(past.clusters, notes) if name or metric else 0
+    block_us, washout_us = _lengths_us(past, block_us, washout_us, converges_us)
     question = Question(
-        block_us=past.block_us if block_us is None else block_us,
+        block_us=block_us,
         washout_us=washout_us,
         effect=None if effect is None else _effect(effect, past),
         duration_us=14 * UNITS_US["d"] if effect is None and duration_us is None else duration_us,
@@ -203,8 +222,14 @@ def plan_command(
         measured_us=past.measured_us,
         resolution=past.resolution,
     )
-    chosen, shortest = recommend(past.counts, past.sums, past.step_us, question)
+    chosen, shortest = recommend(past.counts, past.sums, past.step_us, after_screen(question, candidates))
     notes += _notes(chosen, shortest, len(past.clusters))
+    if screen_us := screen_us_before(chosen, question, candidates):
+        chosen = with_screen(chosen, screen_us)
+        notes.append(
+            f"The duration includes up to {format_duration(screen_us)} to screen {candidates} candidates. "
+            "The power is for the winner's own test after that. Shorter blocks rank them more surely."
+        )
     names = _valid_names(past.clusters)
     weights = dict(zip(names.values(), chosen.weights, strict=True))
     if renamed := [f"{old[:60]!r} is {new}" for old, new in names.items() if old != new]:
@@ -214,10 +239,45 @@ def plan_command(
             f"{', '.join(renamed[:_NAMED])}{more}. Nodes and agents must give the same names."
         )
     if as_json:
-        least = {"shortest_us": shortest and shortest.duration_us}
+        least = {"shortest_us": shortest and shortest.duration_us + screen_us, "screen_us": screen_us}
         print_json(msgspec.structs.asdict(chosen) | least | {"weights": weights, "notes": notes})
     else:
         _show(chosen, past.statistic, weights, notes, hold_us)
+
+
+def _ask_agents(clusters: tuple[str, ...], notes: list[str]) -> int:
+    """How long the slowest of their targets may take."""
+    try:
+        checks = ask_clusters(Client(patience_s=2), clusters, CheckRequest({}, {}))
+    except SwitchbackError:
+        notes.append("The agents could not be asked. If a flip takes time, give --converges-within.")
+        return 0
+    targets = ((each.converges_us, each.cache) for check in checks.values() for each in check.caches)
+    converges_us, name = max(targets, default=(0, ""))
+    if converges_us:
+        notes.append(
+            f"The washout covers the {format_duration(converges_us)} that a change of {name} may take. "
+            "If this experiment leaves that alone, give --converges-within 0."
+        )
+    return converges_us
+
+
+def _lengths_us(
+    past: _Past, block_us: int | None, washout_us: int | None, converges_us: int
+) -> tuple[int, int]:
+    """The block and the washout. A washout that must grow takes nothing from a block that was not given."""
+    if washout_us is None:
+        usual_us = past.washout_us if block_us in (None, past.block_us) else (block_us or 0) // 2
+        washout_us = max(usual_us, converges_us)
+        if block_us is None:
+            block_us = past.block_us + -((usual_us - washout_us) // past.step_us) * past.step_us
+    block_us = past.block_us if block_us is None else block_us
+    if converges_us and not converges_us <= washout_us < block_us:
+        raise InputError(
+            f"A flip may take {format_duration(converges_us)}, so the washout must be that long, and the "
+            "block longer. Change those, or give a shorter --converges-within."
+        )
+    return block_us, washout_us
 
 
 def _from_file(file: Path, block_us: int | None, washout_slices: int | None) -> _Past:

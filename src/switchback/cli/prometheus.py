@@ -3,30 +3,27 @@
 import asyncio
 import contextlib
 import math
-import os
 import time
 from functools import cache
-from typing import Generic, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 
-import aiohttp
 import msgspec
 import numpy as np
 
-from switchback.analysis.table import Floats
+from switchback.agent.central.queries import Spellings, quoted, spellings, spelt
+from switchback.agent.central.store import Store
+from switchback.analysis.inputs.table import Floats
 from switchback.cli.output import note
 from switchback.clock import SECOND_US
-from switchback.errors import InputError, SwitchbackError, UnavailableError
+from switchback.errors import InputError, SwitchbackError
 from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.selectors import Selector, parse_selectors, plain_name
 
-TOKEN_VARIABLE = "SWITCHBACK_PROMETHEUS_TOKEN"
 STEP_US = 5 * UNITS_US["m"]
 """`increase` needs two samples in a step, and the default is one a minute."""
 MAX_HISTORY_US = 90 * UNITS_US["d"]
 _STEPS_A_QUERY = 288
 """A day. A longer query of a large fleet would pass Prometheus's limit on samples."""
-_TIMEOUT_S = 130
-"""Just over Prometheus's own, so that it can give its reason."""
 
 Data = TypeVar("Data")
 
@@ -50,17 +47,8 @@ class _Data(msgspec.Struct):
     result: list[_Result]
 
 
-class _Answer(msgspec.Struct, Generic[Data]):
-    status: str
-    data: Data | None = None
-    error: str = ""
-    warnings: list[str] = []
-
-
 def read_history(query: Query) -> tuple[tuple[str, ...], Floats, Floats]:
     """The clusters, and their counts and sums by step, from the first step that has any."""
-    if not query.url.startswith(("http://", "https://")):
-        raise InputError("Write --prometheus as a URL, such as http://prometheus:9090.")
     if not 2 * STEP_US <= query.history_us <= MAX_HISTORY_US:
         raise InputError(f"--lookback must be from 10m to {format_duration(MAX_HISTORY_US)}.")
     if not 1e-12 <= query.scale <= 1e12:
@@ -109,11 +97,9 @@ async def _read(
     step_s, steps = STEP_US // SECOND_US, query.history_us // STEP_US
     first_s = (int(time.time()) // step_s - steps + 1) * step_s
     counts, sums, matched = dict[str, Floats](), dict[str, Floats](), list[Selector]()
-    token = os.environ.get(TOKEN_VARIABLE)
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
-    async with aiohttp.ClientSession(headers=headers, timeout=aiohttp.ClientTimeout(_TIMEOUT_S)) as session:
-        labels = await _stored_names(session, query.url, "labels")
-        metrics = await _stored_names(session, query.url, "label/__name__/values")
+    async with Store(query.url) as store:
+        labels = await _stored_names(store, "labels")
+        metrics = await _stored_names(store, "label/__name__/values")
         by = labels.get(plain_name(query.by), plain_name(query.by))
         for into, selectors, suffix in (counts, bottoms, "_count"), (sums, tops, "_sum"):
             for selector in selectors:
@@ -121,12 +107,18 @@ async def _read(
                 named = selector.name.endswith(("_total", "_count", "_sum"))
                 names = [selector.name + suffix] * (not named) + [selector.name] * (named or bool(query.per))
                 names += [f"{selector.name}_total"] if query.per and not named else []
-                spelt = (_spelt(selector, metrics.get(name, name), labels) for name in names)
-                text = " or ".join(f"sum by ({_quoted(by)}) (increase({each}[{step_s}s]))" for each in spelt)
+                *increases, whole = (
+                    f"increase({_spelt(selector, metrics.get(name, name), labels)}[{step_s}s])"
+                    for name in (*names, selector.family)
+                )
+                part = names[0].removeprefix(selector.family)
+                if part and selector.family in metrics and await _has_native_histograms(store):
+                    increases[0] += f" or histogram{part}({whole})"
+                text = " or ".join(f"sum by ({quoted(by)}) ({each})" for each in increases)
                 for at in range(0, steps, _STEPS_A_QUERY):
                     last = min(at + _STEPS_A_QUERY, steps) - 1
                     span = {"start": first_s + at * step_s, "end": first_s + last * step_s, "step": step_s}
-                    data = await _ask(session, query.url, "query_range", {"query": text, **span}, _Data)
+                    data = await _ask(store, "query_range", {"query": text, **span}, _Data)
                     matched += [selector] * bool(data.result)
                     for result in data.result:
                         row = into.setdefault(result.metric.get(by, ""), np.zeros(steps))
@@ -137,25 +129,25 @@ async def _read(
     return counts, sums, [_spelt(each, each.name, {}) for each in (*bottoms, *tops) if each not in matched]
 
 
-async def _stored_names(session: aiohttp.ClientSession, url: str, path: str) -> dict[str, str]:
-    """By their plain form, which prevails. Prometheus 3 may keep dots. A query tells of any fault."""
+async def _stored_names(store: Store, path: str) -> Spellings:
+    """A query tells of any fault."""
     with contextlib.suppress(SwitchbackError):
-        names = await _ask(session, url, path, {}, list[str])
-        return {plain_name(name): name for name in sorted(names, key=lambda each: each == plain_name(each))}
+        return spellings(await _ask(store, path, {}, list[str]))
     return {}
 
 
-def _spelt(selector: Selector, name: str, labels: dict[str, str]) -> str:
-    matchers = [
-        str(each._replace(label=_quoted(labels.get(each.label, each.label)))) for each in selector.matchers
-    ]
+async def _has_native_histograms(store: Store) -> bool:
+    """A store without them refuses their functions. A summary also has series under its bare name."""
+    with contextlib.suppress(InputError):
+        return bool(await store.ask("query", {"query": "histogram_count(vector(0))"}, msgspec.Raw))
+    return False
+
+
+def _spelt(selector: Selector, name: str, labels: Spellings) -> str:
+    matchers = spelt(selector.matchers, labels)
     if name != plain_name(name):
-        name, matchers = "", [_quoted(name), *matchers]
+        name, matchers = "", [quoted(name), *matchers]
     return f"{name}{{{','.join(matchers)}}}" if matchers else name
-
-
-def _quoted(name: str) -> str:
-    return name if name == plain_name(name) else msgspec.json.encode(name).decode()
 
 
 @cache
@@ -164,22 +156,8 @@ def _tell(warning: str) -> None:
     note(f"Prometheus warns: {warning}")
 
 
-async def _ask(
-    session: aiohttp.ClientSession, url: str, path: str, fields: dict[str, str | int], kind: type[Data]
-) -> Data:
-    try:
-        async with session.get(f"{url.rstrip('/')}/api/v1/{path}", params=fields) as response:
-            status, body = response.status, await response.read()
-    except (aiohttp.ClientError, TimeoutError, ValueError) as error:
-        cause = error.strerror if isinstance(error, OSError) else None
-        raise UnavailableError(f"Prometheus cannot be reached: {cause or type(error).__name__}.") from error
-    try:
-        answer: _Answer[Data] = msgspec.json.decode(body, type=_Answer[kind])  # type: ignore[valid-type]
-    except (msgspec.MsgspecError, UnicodeDecodeError) as error:
-        fix = f"Set ${TOKEN_VARIABLE}" if status in (401, 403) else "Give the URL that comes before /api/v1"
-        raise InputError(f"That is not an answer of Prometheus's API (status {status}). {fix}.") from error
-    if answer.status != "success" or answer.data is None:
-        raise InputError(f"Prometheus refused the query {fields.get('query', path)}: {answer.error[:300]}")
+async def _ask(store: Store, path: str, fields: dict[str, str | int], kind: type[Data]) -> Data:
+    answer = await store.ask(path, {name: str(value) for name, value in fields.items()}, kind)
     for warning in answer.warnings:
         _tell(warning[:300])
     return answer.data

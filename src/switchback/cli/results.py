@@ -8,13 +8,14 @@ from pathlib import Path
 import click
 import msgspec
 
-from switchback.analysis.amounts import from_to
+from switchback.analysis.candidates.report import RankedCandidate
 from switchback.analysis.report import Breakdown, LabelEffect, MetricResult, Results, Verdict
+from switchback.analysis.verdicts.amounts import from_to
 from switchback.api.status import Standing
 from switchback.cli.options import read_duration_us
 from switchback.cli.output import clean, json_option, note, print_json, print_table, say
 from switchback.errors import InputError, NotFoundError
-from switchback.wording import concerns, labels, verdicts
+from switchback.wording import candidates, concerns, labels, verdicts
 from switchback.wording.format import number, percent, signed
 
 MAX_CLUSTER_ROWS = 10
@@ -50,6 +51,7 @@ exit_code_option = click.option(
 @click.option(
     "--html", type=click.Path(dir_okay=False, path_type=Path), help="Also write the report, as one web page."
 )
+@click.option("--wait", is_flag=True, help="First wait until it is halted, or its last block is sealed.")
 @exit_code_option
 @json_option
 def results_command(
@@ -58,6 +60,7 @@ def results_command(
     settles_within_us: int | None,
     detail: bool,
     html: Path | None,
+    wait: bool,
     exit_code: bool,
     as_json: bool,
 ) -> None:
@@ -67,12 +70,14 @@ def results_command(
     """
     # Imported here so that `analyze`, which shares this module's words, does not load TLS.
     from switchback.cli.client import Client, segment
+    from switchback.cli.run_end import wait_for_end
 
     standing, query = None, "" if settles_within_us is None else f"?settles_within_us={settles_within_us}"
     if html and query:
         raise InputError(
             "A report shows the experiment as it is stored. Leave out --html or --settles-within."
         )
+    was_halted = wait and wait_for_end(Client(), name)
     if html is None:
         root = f"/v1/experiments/{segment(name)}"
         with ThreadPoolExecutor(1) as beside:
@@ -97,7 +102,8 @@ def results_command(
             )
     show(results, detail, as_json, standing, breakdown)
     if exit_code:
-        sys.exit(EXIT_CODES[results.verdict])
+        so_far = results.only_so_far or (results.verdict == "better" and was_halted)
+        sys.exit(EXIT_CODES["undecided" if so_far else results.verdict])
 
 
 def show(
@@ -125,6 +131,13 @@ def show(
         for index, line in enumerate(lines):
             _paragraph("" if index else f"{label}:", line)
 
+    if (ranking := results.ranking) and len(ranking.candidates) > 1:
+        say()
+        print_table(
+            ["candidate", "standing", "effect", "interval", "relative", ""],
+            map(_candidate_row, ranking.candidates),
+        )
+        say(textwrap.fill(clean(candidates.caption(ranking, results.primary)), 100))
     if any(row.effect is not None for row in results.metrics):
         say()
         headers = ["metric", "statistic", "control", "effect", "interval", "relative", "margin", "verdict"]
@@ -137,6 +150,13 @@ def show(
     say(f"\n{verdicts.evidence(results)}")
     if seals := results.seals:
         say(f"Seals: {seals.count:,} in blocks {seals.first_block}-{seals.last_block}, digest {seals.digest}")
+
+
+def _candidate_row(row: RankedCandidate) -> list[str]:
+    ends = row.relative
+    relative = f"{percent(ends.effect)} ({percent(ends.low)} to {percent(ends.high)})" if ends else "-"
+    numbers = signed(row.effect), _range(row.low, row.high), relative
+    return [row.name, candidates.standing(row), *numbers, candidates.remarks(row)]
 
 
 def _paragraph(label: str, text: str) -> None:

@@ -5,8 +5,8 @@ import click
 from switchback.api.status import RetentionView
 from switchback.cli.client import Client
 from switchback.cli.output import json_option, print_json, say
-from switchback.cli.short_keep import refuse_short_keep
-from switchback.schedule.durations import format_duration, format_instant, parse_duration_us
+from switchback.errors import InputError
+from switchback.schedule.durations import UNITS_US, format_duration, format_instant, parse_duration_us
 
 
 @click.command()
@@ -23,8 +23,11 @@ def retention(keep: str | None, force: bool, limits_keep_raw: bool, as_json: boo
         view = Client().get("/v1/retention", type=RetentionView)
     else:
         keep_us = None if keep == "off" else parse_duration_us(keep)
-        if not force:
-            refuse_short_keep(keep_us, "That")
+        if keep_us is not None and keep_us < UNITS_US["d"] and not force:
+            raise InputError(
+                f"That would delete raw measurements for good after only {format_duration(keep_us)}. "
+                "Add --force if you mean it, or use `off` to keep everything."
+            )
         setting = {"keep_us": keep_us} | ({"limits_keep_raw": True} if limits_keep_raw else {})
         view = Client().post("/v1/retention", setting, type=RetentionView)
     if as_json:

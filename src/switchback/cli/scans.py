@@ -10,11 +10,15 @@ from pathlib import Path
 import click
 import msgspec
 
+from switchback.analysis.candidates.report import AuditedSteps
 from switchback.api.scans import Audited, Chunk, Event, Expired, Exported, Problem
+from switchback.cli.client import Client, segment
 from switchback.cli.options import BLOCK, FOLDER, clusters_option
 from switchback.cli.output import json_option, print_json, print_table, say
 from switchback.cli.scanner import IncompleteError, Scanner
 from switchback.errors import InputError, UnavailableError
+from switchback.schedule.views import Summary
+from switchback.wording.format import count
 
 _MAX_STEM = 255 - len(".parquet")
 _block_option = click.option("--block", type=BLOCK, help="Only this block.")
@@ -28,6 +32,8 @@ class AuditReport(msgspec.Struct):
     measurements: int
     problems: list[Problem]
     expired: list[Expired]
+    steps: int = 0
+    """Of a screen of candidates, that were recomputed."""
 
 
 class ExportReport(msgspec.Struct):
@@ -62,12 +68,18 @@ def audit(name: str, clusters: tuple[str, ...], block: int | None, as_json: bool
 
     audits = Scanner("audit", name, clusters, _only(block)).each(consume)
     problems = [problem for audit in audits for problem in audit.problems]
+    screen = AuditedSteps() if clusters or block is not None else _audit_screen(name)
+    problems += [Problem("", *each) for each in screen.problems]
     blocks, measurements = sum(a.blocks for a in audits), sum(a.measurements for a in audits)
     expired = [audit.expired for audit in audits if audit.expired]
     if block is not None and not (blocks or problems or expired):
         raise InputError(f"Block {block} is not sealed, so it cannot be audited. See `switchback blocks`.")
     if as_json:
-        print_json(AuditReport(name, not problems, len(audits), blocks, measurements, problems, expired))
+        print_json(
+            AuditReport(
+                name, not problems, len(audits), blocks, measurements, problems, expired, screen.steps
+            )
+        )
     elif problems:
         print_table(("CLUSTER", "BLOCK", "PROBLEM"), map(msgspec.structs.astuple, problems))
         say(f"\nThe audit FAILED. It recomputed {blocks:,} seals from {measurements:,} measurements.")
@@ -75,6 +87,8 @@ def audit(name: str, clusters: tuple[str, ...], block: int | None, as_json: bool
         which = f"The {blocks:,} seals that could be checked" if expired else f"All {blocks:,} seals"
         which = "The seal matches its" if blocks == 1 and not expired else f"{which} match their"
         say(f"{which} {measurements:,} raw measurements and the schedule.")
+        if screen.steps:
+            say(f"The screen took {count(screen.steps, 'step')}, as its rule gives from those seals.")
     elif expired:
         say("No seal could be checked.")
     else:
@@ -82,6 +96,12 @@ def audit(name: str, clusters: tuple[str, ...], block: int | None, as_json: bool
     if not as_json:
         _print_expired(expired, "were NOT checked")
     sys.exit(1 if problems else 0)
+
+
+def _audit_screen(name: str) -> AuditedSteps:
+    client, root = Client(), f"/v1/experiments/{segment(name)}"
+    has_one = client.get(root, type=Summary).candidates
+    return client.get(f"{root}/screen/audit", type=AuditedSteps) if has_one else AuditedSteps()
 
 
 @click.command()
@@ -143,7 +163,10 @@ def export(name: str, folder: Path, clusters: tuple[str, ...], block: int | None
 def _print_expired(expired: list[Expired], consequence: str) -> None:
     if expired:
         count = sum(each.blocks for each in expired)
-        say(f"\nThe raw measurements of {count:,} sealed blocks have expired, so these {consequence}:")
+        say(
+            f"\nThe raw measurements of {count:,} sealed blocks have expired or were given up, "
+            f"so these {consequence}:"
+        )
         print_table(("CLUSTER", "FIRST BLOCK", "LAST BLOCK", "BLOCKS"), map(msgspec.structs.astuple, expired))
 
 

@@ -1,10 +1,11 @@
 """`python -m switchback.deploy BUNDLE DATA BIND`: the launcher, as `up` and `server` start it."""
 
-import asyncio
 import logging
 import os
 import sys
 from pathlib import Path
+
+import uvloop
 
 from switchback.deploy.bundle import Bundle
 from switchback.deploy.launcher import Launcher
@@ -17,7 +18,7 @@ if __name__ == "__main__":
     bundle, data, bind = sys.argv[1:]
     try:
         add_fields(server=Bundle(Path(bundle)).machine().server.name)
-        asyncio.run(Launcher(Bundle(Path(bundle)), Path(data), bind).run())
+        uvloop.run(Launcher(Bundle(Path(bundle)), Path(data), bind).run())
     except (SwitchbackError, OSError) as error:
         logging.getLogger("switchback").critical("%s", error)
         sys.exit(1)

@@ -12,11 +12,10 @@ import msgspec
 from switchback.config import trusting
 from switchback.errors import InputError
 from switchback.segments.bucket import Bucket
-from switchback.server.settings import ServerSettings
+from switchback.segments.layout import region_of
+from switchback.server.settings import AWAIT_RESTORE, ServerSettings
 from switchback.wire.addresses import address_of
 
-AWAIT_RESTORE = "await-restore"
-"""A file in a server's data folder. A new install that starts with it admits no node until it is restored."""
 HAD_DATA = "had-data"
 """A file in a bundle whose server has held the install's metadata. It holds the only server's data folder, or
 an etcd member's `commit_note`."""
@@ -143,10 +142,16 @@ class Bundle:
         return context
 
     def settings(self, data: Path, bind: str, zone: str = "") -> ServerSettings:
-        """`zone` is what the machine says of itself, which goes before the bundle."""
+        """`zone` is what the machine says of itself, which goes before the bundle. A pod's label names no
+        region, so such a zone is in the bundle's."""
         machine = self.machine()
         me = machine.server
-        members = sorted(machine.members, key=lambda member: member != me)
+        zone = zone or me.zone or ""
+        if (region := region_of(zone) or region_of(me.zone or "")) != region_of(zone):
+            zone = f"{region}/{zone}"
+        members = sorted(
+            machine.members, key=lambda member: (member != me, region_of(member.zone or "") != region)
+        )
         return ServerSettings(
             name=me.name,
             data_dir=str(data),
@@ -158,7 +163,7 @@ class Bundle:
             etcd=tuple(member.etcd_url for member in members),
             etcd_servers=tuple(member.name for member in members),
             etcd_zones=tuple(member.zone for member in members if member.zone),
-            zone=zone or me.zone or "",
+            zone=zone,
             authority_file=str(self.authority_file),
             certificate_file=str(self.shown_files[0]),
             key_file=str(self.shown_files[1]),

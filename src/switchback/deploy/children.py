@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from switchback.durable import make_folder
+from switchback.periods import next_period
 from switchback.service.processes import end
 
 RESTART_PAUSE_S = 1.0
@@ -53,7 +54,7 @@ async def displaced(folder: Path) -> None:
     try:
         with suppress(FileNotFoundError):
             while os.path.samestat(os.fstat(held), folder.stat()):
-                await asyncio.sleep(1)
+                await next_period(1)
     finally:
         os.close(held)
     log.warning("%s was deleted or replaced while in use", folder)

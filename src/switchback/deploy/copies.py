@@ -10,18 +10,21 @@ from switchback import spans
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.faults import read_metadata
 from switchback.errors import UnavailableError
-from switchback.log.loss_check import WALKED, walk_from
+from switchback.log.loss_check import ANSWER, WALKED, is_loss_outdated, walk_from
 from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata.store import Outcome
 from switchback.metadata.transaction import checked
 from switchback.segments.expiry import Expiry
 from switchback.segments.layout import Layout
+from switchback.segments.pack import home_of
 from switchback.segments.replicated.https import HttpsTransport
-from switchback.segments.replicated.inventory import INVENTORY_TIMEOUT_S, Survey, View
+from switchback.segments.replicated.inventory import Survey
 from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.replicated.transport import Replica
+from switchback.segments.replicated.views import INVENTORY_TIMEOUT_S, View
 from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind, SegmentStore
 from switchback.server.catalog.restore_state import RESTORE, restoration_in
+from switchback.server.placement.homes import HOMES, Homes, homes_in
 from switchback.spans import Spans
 from switchback.wording.format import count, listed
 
@@ -39,6 +42,7 @@ async def await_copies(
     leaving: Sequence[Peer],
     progress: Progress,
     enough: Enough = Layout.is_whole,
+    broken_homes: Collection[str] = (),
     *,
     scrub: bool = True,
     gives_up: bool = True,
@@ -46,22 +50,30 @@ async def await_copies(
     """Until all of `staying` answer, have scrubbed, have `enough` copies, and have checked the logs.
 
     Returns how many bytes they find lost. Only bytes that were there at the start need their copies:
-    repair's copy of a growing pack is always behind.
+    repair's copy of a growing pack is always behind. Packs at home in `broken_homes` need none: repair
+    may have no place for them until dead servers there are removed.
     """
     if bundle.machine().s3:
         return 0  # The servers hold no packs.
     transport = HttpsTransport(bundle.tls(), bundle.machine().server_token)
     replicas = {peer.name: transport.to(peer) for peer in [*staying, *leaving]}
-    layout, now_s = Layout.of(staying, min(2, len(staying))), asyncio.get_running_loop().time
+    zones, now_s = {peer.name: peer.zone for peer in staying}, asyncio.get_running_loop().time
+    layout, homes = Layout(zones, min(2, len(zones))), Homes()
     survey = Survey(staying[0].name, lambda: list(replicas), lambda: replicas, lambda: layout)
     scrubs = _Scrubs(replicas, progress)
     try:
         said, said_s, clean_rounds, first = "", now_s(), 0, dict[str, Spans]()
         last_answers: dict[str, int] = {}  # A server forgets its own whenever it misses a peer.
+        is_outdated, retention = False, 0
         while True:
             await asyncio.sleep(SURVEY_S)
             with contextlib.suppress(UnavailableError, TimeoutError):  # Inventories do not report deletions.
-                survey.expire(await _expiry(transport, staying[survey.rounds % len(staying)]))
+                settings = await _settings(transport, staying[survey.rounds % len(staying)])
+                await survey.expire(policy_in(settings).expiry)
+                retention = retention or settings.revision_of(RETENTION)
+                is_outdated = is_loss_outdated(settings, retention)
+                if homes != (homes := homes_in(settings)):
+                    layout = Layout(zones, min(2, len(zones)), homes)
             await survey.round()
             views = {peer.name: survey.views[peer.name] for peer in staying}
             silent = [name for name, view in views.items() if not view.present]
@@ -70,7 +82,12 @@ async def await_copies(
             elif not (silent or first):
                 every = survey.views.values()
                 first = {p: spans.union(*(v.good(p) for v in every)) for view in every for p in view.copies}
-            short = [p for p in survey.short if not enough(layout, _holders(survey, p, first.get(p, ())))]
+            short = [
+                pack
+                for pack in survey.short
+                if home_of(pack) not in broken_homes
+                and not enough(layout.for_pack(pack), _holders(survey, pack, first.get(pack, ())))
+            ]
             answers = [view.lost_bytes for view in views.values()]
             clean_rounds = 0 if silent or short or unread else clean_rounds + 1
             last_answers |= {name: v.lost_bytes for name, v in views.items() if v.lost_bytes is not None}
@@ -84,9 +101,9 @@ async def await_copies(
                 text = f"Waiting for repair of {count(len(short), 'pack')}."
                 if unwritable := [name for name, view in views.items() if not view.writable]:
                     text += f" The disk is full or failing on {listed(unwritable)}."
-            elif clean_rounds < 3:  # A survey judges what it saw one round before.
+            elif clean_rounds < 3 or survey.is_behind:  # A survey judges what it saw one round before.
                 continue
-            elif all(answers) or last_answers == dict.fromkeys(views, 0):
+            elif (all(answers) and not is_outdated) or last_answers == dict.fromkeys(views, 0):
                 return max(filter(None, answers), default=0)
             else:
                 text = "Waiting for the servers to check that they have all that the logs name."
@@ -191,10 +208,10 @@ class _ReadOnly:
         raise UnavailableError("a command stores no segments")
 
 
-async def _expiry(transport: HttpsTransport, peer: Peer) -> Expiry:
-    asked = msgspec.msgpack.encode(checked(None, None, (), [RETENTION]))
+async def _settings(transport: HttpsTransport, peer: Peer) -> Outcome:
+    asked = msgspec.msgpack.encode(checked(None, None, (), [RETENTION, HOMES, ANSWER]))
     answer = await asyncio.wait_for(transport.call(peer, "POST", "metadata", asked), INVENTORY_TIMEOUT_S)
-    return policy_in(msgspec.msgpack.decode(answer, type=Outcome)).expiry
+    return msgspec.msgpack.decode(answer, type=Outcome)
 
 
 def _holders(survey: Survey, pack: str, wanted: Spans) -> list[str]:

@@ -24,7 +24,7 @@ import msgspec
 
 from switchback.config import ClientConfig, load_config
 from switchback.deploy import processes
-from switchback.deploy.bundle import AWAIT_RESTORE, Bundle, Server, read_toml
+from switchback.deploy.bundle import Bundle, Server, read_toml
 from switchback.deploy.claims import check_not_copies, is_claimed
 from switchback.deploy.etcd.program import find_etcd
 from switchback.deploy.initializing import UNINITIALIZED, initialize_if_new
@@ -36,7 +36,7 @@ from switchback.deploy.zones import dealt
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
 from switchback.segments.bucket import Bucket
-from switchback.server.settings import ServerSettings
+from switchback.server.settings import AWAIT_RESTORE, ServerSettings
 from switchback.service.logs import message_of
 from switchback.wire.addresses import is_ip
 

@@ -33,6 +33,7 @@ from switchback.deploy.etcd.maintenance import EtcdMaintenance
 from switchback.deploy.etcd.start_order import OLDER_COPY
 from switchback.deploy.etcd.vacancy import Vacancies
 from switchback.deploy.ports import check_free
+from switchback.deploy.rebuilding import kept_packs
 from switchback.deploy.state import State
 from switchback.deploy.zones import ZONE_VARIABLE, checked_zone
 from switchback.durable import make_folder, write_secret
@@ -40,10 +41,12 @@ from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.metadata import sqlite
 from switchback.metadata.sqlite_notes import OutsideNote
+from switchback.periods import next_period
 from switchback.segments import pack as packs
 from switchback.server.catalog.restore_state import revisions_before
 from switchback.service.http import json_response
 from switchback.service.sockets import bind
+from switchback.service.standing_calls import answering
 
 MAX_LOG_BYTES = 16 << 20
 RENEWAL_POLL_S = 5.0
@@ -92,6 +95,8 @@ class Launcher:
             try:
                 await first(self._serve_until(stopping, admin), *(duty() for duty in duties))
             finally:
+                if self._lookout:
+                    self._lookout.close()
                 await runner.cleanup()
 
     async def _leave_etcd(self, admin: EtcdAdmin) -> None:
@@ -123,7 +128,7 @@ class Launcher:
 
     async def _listen(self) -> web.AppRunner:
         app = web.Application()
-        app.router.add_get("/state", self._state)
+        app.router.add_get("/state", answering(self._state))
         if self._guard:
             app.router.add_get("/member", self._member)
             app.router.add_post("/excuse", self._excuse)
@@ -135,21 +140,20 @@ class Launcher:
         await web.SockSite(runner, bind(self._bind, self._me.port + 2), ssl_context=tls).start()
         return runner
 
-    async def _state(self, request: web.Request) -> web.Response:
+    def _state(self, request: web.Request) -> State:
         if self._lookout and (caller := request.query.get("from")):
             self._lookout.called_by(caller)
         misfit, waiting = (self._guard.misfit, self._guard.waiting) if self._guard else (None, None)
         misfit = misfit or self._foreign
-        return json_response(
-            State(
-                fingerprint=self._fingerprint,
-                has_etcd=self._guard is not None,
-                etcd_waiting=misfit or waiting,
-                server_failures=self._server_failures,
-                etcd_misfit=bool(misfit) or waiting == OLDER_COPY,
-                bundle=str(self._bundle.folder),
-                zone=self._settings.zone,
-            )
+        return State(
+            fingerprint=self._fingerprint,
+            has_etcd=self._guard is not None,
+            etcd_waiting=misfit or waiting,
+            server_failures=self._server_failures,
+            etcd_misfit=bool(misfit) or waiting == OLDER_COPY,
+            bundle=str(self._bundle.folder),
+            zone=self._settings.zone,
+            kept_packs=kept_packs(self._data),
         )
 
     def _seated(self) -> Guard:
@@ -252,6 +256,8 @@ class Launcher:
         if self._has_metadata():
             sqlite.check_usable(file, OutsideNote(self._bundle.revision_file, revisions_before))
             return
+        if kept_packs(self._data) is not None:
+            return
         if any(packs.is_name(path.name) for path in self._settings.segments_dir.glob("*")):
             raise InputError(
                 f"This server has stored measurements, but {file} is empty or missing. Put it back, or "
@@ -275,13 +281,14 @@ class Launcher:
             if self._has_metadata():
                 with suppress(OSError):
                     write_secret(self._bundle.had_data_file, os.fsencode(self._data))
-                    await asyncio.Event().wait()
+                    break
             await asyncio.sleep(POLL_S)
+        await asyncio.Event().wait()
 
     async def _end_if_moved(self) -> None:
         """No command could find this launcher any more, and it could restart nothing."""
         while self._bundle.folder.exists():
-            await asyncio.sleep(RESTART_PAUSE_S / 2)
+            await next_period(RESTART_PAUSE_S)
         raise InputError(
             f"{self._bundle.folder} was moved or deleted while its server ran, so it has stopped."
         )

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from switchback.api.credentials import new_token, token_hash
-from switchback.config import ClientConfig, install_key, load_config, with_install_key
+from switchback.config import ClientConfig, install_key, load_config, with_notes
 from switchback.deploy.bundle import OWN_AUTHORITY, Bundle, Machine, Server
 from switchback.deploy.certificates import Identity, issue, new_authority
 from switchback.deploy.initializing import UNINITIALIZED
@@ -17,6 +17,7 @@ from switchback.deploy.zones import check_zones, seated
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError
 from switchback.segments.bucket import Bucket
+from switchback.segments.layout import region_of
 from switchback.wire.addresses import address_of
 
 MAX_SERVERS = 64
@@ -138,10 +139,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     def _save_client(self, path: Path) -> None:
         """Tokens that are already in the file stay, since the user may have rotated them."""
+        regions = {address_of(each.host, each.port): region_of(each.zone or "") for each in self.servers}
         config = ClientConfig(
-            ingest=tuple(address_of(server.host, server.port) for server in self.servers),
+            ingest=tuple(regions),
             api=tuple(server.api_url for server in self.servers),
-            authority=with_install_key(self.trusted, self.install_key),
+            authority=with_notes(self.trusted, self.install_key, regions),
             **{f"{role}_token": token for role, token in self.first_tokens.items()},  # type: ignore[arg-type]
         )
         if path.exists():

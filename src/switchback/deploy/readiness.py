@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 
 from switchback.api.status import EMPTY, Tolerance
 from switchback.deploy.copies import SURVEY_S, Progress, await_copies, lacking_bytes
@@ -10,7 +11,9 @@ from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.remote import ELECTION_S, launcher_state, running_peers
 from switchback.errors import UnavailableError
+from switchback.metadata.store import Outcome
 from switchback.server.catalog.restore_state import CATALOG, RESTORE, restoration_in
+from switchback.server.placement.homes import HOMES, homes_in
 from switchback.wording.format import listed, size
 from switchback.wording.tolerance import Copies, Part, tolerance_of
 
@@ -61,10 +64,11 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress, quick: bo
     states = {server.name: launcher_state(tls, server) for server in servers}
     outdated = [name for name in states if states[name].fingerprint != install.bundle(name).fingerprint()]
     parts = [Part(name, state.zone, True, state.has_etcd, state.has_etcd) for name, state in states.items()]
-    can_bear = tolerance_of(parts, Copies(in_bucket=in_bucket))
+    homes = homes_in(_read(install, [HOMES]))
+    can_bear = tolerance_of(parts, Copies(in_bucket=in_bucket, homes=homes))
     if not outdated:
         return can_bear
-    if can_bear.loss == "zone":
+    if can_bear.loss in ("zone", "region"):
         can_bear = Tolerance("server", "The install can bear the loss of any one server.")
     return Tolerance(
         can_bear.loss,
@@ -75,12 +79,17 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress, quick: bo
 
 def why_closed(install: Install) -> str:
     """Empty if it is open. Asked with the servers' token, since an emptied install knows no later admin's."""
+    outcome = _read(install, [CATALOG, RESTORE])
+    return restoration_in(outcome).why_closed if CATALOG in outcome.entries else EMPTY
+
+
+def _read(install: Install, keys: Sequence[str]) -> Outcome:
+    """etcd may be choosing a leader."""
     server, deadline_s = install.manifest().servers[0], time.monotonic() + ELECTION_S
     while True:
         is_late = time.monotonic() > deadline_s
         try:
-            outcome = read_metadata(install.bundle(server.name), server, [CATALOG, RESTORE])
-            return restoration_in(outcome).why_closed if CATALOG in outcome.entries else EMPTY
+            return read_metadata(install.bundle(server.name), server, keys)
         except UnavailableError:
             if is_late:
                 raise

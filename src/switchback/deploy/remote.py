@@ -10,6 +10,7 @@ from functools import partial
 import msgspec
 
 from switchback.deploy.bundle import Server
+from switchback.deploy.etcd.keys import BARRIER
 from switchback.deploy.state import State
 from switchback.errors import UnavailableError
 from switchback.http_client.blocking import request
@@ -113,5 +114,18 @@ def not_whole(tls: ssl.SSLContext, server: Server) -> str | None:
         answer = fetch(tls, f"{server.launcher_url}/member", timeout_s=MEMBER_TIMEOUT_S)
     except UnavailableError as error:
         return str(error)
-    led = msgspec.json.decode(answer)["led"]  # Its type, `Report`, is slow to import.
-    return None if led else "its etcd member does not answer, or has no leader"
+    if not msgspec.json.decode(answer)["led"]:  # Its type, `Report`, is slow to import.
+        return "its etcd member does not answer, or has no leader"
+    return None if votes(tls, server, MEMBER_TIMEOUT_S) else "no leader confirms its etcd member's vote"
+
+
+def votes(tls: ssl.SSLContext, member: Server, timeout_s: float = 3) -> bool:
+    """By the leader's word, since a member that lost its seat in a cut seems well for some seconds more.
+
+    The leader commits nothing for a member that it has removed, and a learner refuses the barrier.
+    """
+    try:
+        fetch(tls, f"{member.etcd_url}/v3/kv/deleterange", BARRIER, timeout_s=timeout_s)
+    except UnavailableError:
+        return False
+    return True

@@ -20,7 +20,7 @@ from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.metadata.etcd import EtcdMeta
 from switchback.metadata.store import REMOVED
-from switchback.segments.layout import Layout
+from switchback.segments.layout import Layout, region_of
 from switchback.server.placement.heartbeat import SERVERS
 from switchback.wording.format import listed, size
 
@@ -107,7 +107,12 @@ def _take_out(
     down = [server.name for server in staying if server not in working]
     # Third copies can take hours, and etcd should not lack the seats of the dead for that long.
     enough, helping = (Layout.is_whole, peers_of(leaving)) if running else (Layout.is_safe, [])
-    asyncio.run(await_copies(bundle, peers_of(working), helping, progress, enough, scrub=not accept_loss))
+    broken_homes = {region_of(server.zone or "") for server in leaving if not running} - {""}
+    asyncio.run(
+        await_copies(
+            bundle, peers_of(working), helping, progress, enough, broken_homes, scrub=not accept_loss
+        )
+    )
     if not accept_loss and (lacking := _lacking_bytes(bundle, working)):
         raise InputError(
             f"Without {listed([*names, *down])}, no server has {size(lacking)} that the logs name. So "

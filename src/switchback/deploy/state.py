@@ -16,3 +16,5 @@ class State(msgspec.Struct, frozen=True, kw_only=True):
     bundle: str = ""
     """The folder that it runs from."""
     zone: str = ""
+    kept_packs: bool | None = None
+    """None unless it waits for a rebuild."""

@@ -2,8 +2,8 @@
 
 import re
 from collections import Counter
-from collections.abc import Collection, Sequence
-from itertools import cycle
+from collections.abc import Callable, Collection, Sequence
+from itertools import cycle, product
 
 from msgspec.structs import replace
 
@@ -56,30 +56,41 @@ def dealt(servers: Sequence[Server], zones: Sequence[str]) -> list[Server]:
 def seated(servers: Sequence[Server], down: Collection[str] = ()) -> list[Server]:
     """Those that are to run etcd: three, or five from five servers. None that is `down` gets a new seat.
 
-    Each zone must leave a majority behind, so three seats are chosen where only they can. Seats move only
-    for that, and as few as will do.
+    Each region must leave a majority behind, or failing that each zone, so three seats are chosen where only
+    they can. Seats move only for that, and as few as will do.
     """
     wanted = 5 if len(servers) >= 5 else 3 if len(servers) >= 3 else 0
     held = [server for server in servers if server.etcd]
     free = [server for server in servers if not server.etcd and server.name not in down]
-    for count in (5, 3):
-        if count <= wanted and len(seats := _filled([], held + free, count, count // 2, held)) == count:
+    for place_of, count in product((_region, _zone), (5, 3)):
+        seats = _filled([], held + free, count, place_of, count // 2, held)
+        if len(seats) == count <= wanted:
             return seats
-    return _filled(held, free, wanted, wanted)
+    return _filled(held, free, wanted, _zone, wanted)
+
+
+def _zone(server: Server) -> str:
+    return server.zone or ""
+
+
+def _region(server: Server) -> str:
+    return region_of(_zone(server))
 
 
 def _filled(
-    seats: Sequence[Server], others: Sequence[Server], count: int, most: int, first: Collection[Server] = ()
+    seats: Sequence[Server],
+    others: Sequence[Server],
+    count: int,
+    place_of: Callable[[Server], str],
+    most: int,
+    first: Collection[Server] = (),
 ) -> list[Server]:
-    """Up to `count` seats, with at most `most` in a zone. Each goes where there are the fewest so far."""
+    """Up to `count` seats, with at most `most` in a place. Each goes where there are the fewest so far."""
     seats, others = list(seats), list(others)
 
-    def in_zone(server: Server) -> int:
-        return sum(seat.zone == server.zone for seat in seats)
+    def beside(server: Server, place: Callable[[Server], str] = place_of) -> int:
+        return sum(place(seat) == place(server) for seat in seats)
 
-    def in_region(server: Server) -> int:
-        return sum(region_of(seat.zone or "") == region_of(server.zone or "") for seat in seats)
-
-    while len(seats) < count and (others := [s for s in others if s not in seats and in_zone(s) < most]):
-        seats.append(min(others, key=lambda s: (s not in first, in_region(s), in_zone(s))))
+    while len(seats) < count and (others := [s for s in others if s not in seats and beside(s) < most]):
+        seats.append(min(others, key=lambda s: (s not in first, beside(s, _region), beside(s, _zone))))
     return seats

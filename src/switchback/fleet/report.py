@@ -120,8 +120,10 @@ class FleetReport(msgspec.Struct, frozen=True, kw_only=True):
     accounts: list[Account]
 
 
-def rows(tally: Tally) -> list[Row]:
-    found = [_row(cell, sums) for cell, sums in tally.cells.items()]
+def rows(tally: Tally, histories: Iterable[History] = ()) -> list[Row]:
+    """A candidate has its name only if its experiment is among `histories`."""
+    by_name = {each.name: each for each in histories}
+    found = [_row(cell, sums, by_name.get(cell.experiment)) for cell, sums in tally.cells.items()]
     return sorted(found, key=lambda row: (row.cluster, row.experiment, row.block, row.kept))
 
 
@@ -163,7 +165,7 @@ def _side(history: History, cluster: str, block: int) -> str:
     return "inside" if covered else "after"
 
 
-def _row(cell: Cell, sums: Sums) -> Row:
+def _row(cell: Cell, sums: Sums, history: History | None) -> Row:
     stamp = cell.stamp
     latency_ms = sums.latency_units / LATENCY_UNITS_PER_MS
     return Row(
@@ -174,7 +176,7 @@ def _row(cell: Cell, sums: Sums) -> Row:
         unsure_until_block=cell.unsure_until_block,
         version=stamp.version if stamp else None,
         stamp_block=stamp.block if stamp else None,
-        arm=stamp.arm.label if stamp else None,
+        arm=(history.arm_name(stamp.version, stamp.arm) if history else stamp.arm.label) if stamp else None,
         status=stamp.status.label if stamp else None,
         count=sums.measurements,
         sums={"latency_ms": latency_ms, "hit": sums.hits, "error": sums.errors},

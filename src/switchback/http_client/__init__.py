@@ -11,6 +11,10 @@ class NotSentError(UnavailableError):
     """No connection was made, so the request had no effect."""
 
 
+class RefusedError(NotSentError):
+    """The machine answers that no process listens there. A busy or paused one never draws this."""
+
+
 def authorization(token: str) -> dict[str, str]:
     return {"Authorization": f"Bearer {token}"} if token else {}
 

@@ -13,7 +13,7 @@ from aiohttp.typedefs import StrOrURL
 
 from switchback.config import TLS_NAME
 from switchback.errors import DiskFullError, UnavailableError
-from switchback.http_client import NotSentError, authorization, excerpt
+from switchback.http_client import NotSentError, RefusedError, authorization, excerpt
 
 READ_BUFFER_BYTES = 4 << 20
 
@@ -61,12 +61,7 @@ class HttpClient:
         with _failures(whom):
             async with asyncio.timeout(timeout_s):
                 method = method or ("GET" if body is None else "POST")
-                async with await self.start(whom, method, url, body, query=query) as response:
-                    answer = await response.read()
-        if response.status != HTTPStatus.OK:
-            kind = DiskFullError if response.status == HTTPStatus.INSUFFICIENT_STORAGE else UnavailableError
-            raise kind(f"{whom} refused: {excerpt(answer)}")
-        return answer
+                return await body_of(whom, await self.start(whom, method, url, body, query=query))
 
     async def start(
         self,
@@ -100,13 +95,25 @@ class HttpClient:
             )
 
 
+async def body_of(whom: str, response: aiohttp.ClientResponse) -> bytes:
+    """Any status but 200 is UnavailableError."""
+    with _failures(whom):
+        async with response:
+            answer = await response.read()
+    if response.status != HTTPStatus.OK:
+        kind = DiskFullError if response.status == HTTPStatus.INSUFFICIENT_STORAGE else UnavailableError
+        raise kind(f"{whom} refused: {excerpt(answer)}")
+    return answer
+
+
 @contextmanager
 def _failures(whom: str) -> Iterator[None]:
     try:
         yield
     except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
         cause = getattr(error, "os_error", error)  # aiohttp's own text names Python objects.
-        raise NotSentError(f"cannot reach {whom}: {cause}") from error
+        kind = RefusedError if isinstance(cause, ConnectionRefusedError) else NotSentError
+        raise kind(f"cannot reach {whom}: {cause}") from error
     except TimeoutError as error:
         raise UnavailableError(f"{whom} did not answer in time") from error
     except (aiohttp.ClientError, OSError) as error:

@@ -6,6 +6,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include <float.h>
 #include <math.h>
 #include <stdbool.h>
 #include <stdint.h>
@@ -18,6 +19,9 @@
 #define NEGATIVE (1L << (63 - MANTISSA_BITS + BUCKET_BITS))
 #define CHAINS 16
 #define MOST_COLUMNS 256
+#define TABLE_BUCKETS 2048
+#define TABLE_FROM_ROWS 256
+#define COUNT_SHIFT 37
 #define EACH_BYTE UINT64_C(0x0101010101010101)
 
 /* The values of one sign and exponent. */
@@ -83,7 +87,7 @@ static Py_ssize_t piece_at(const Sums *self, int64_t time_us) {
     return low;
 }
 
-static inline bool add_value(Sums *self, Column *column, double value, uint32_t times) {
+static inline Octave *octave_of(Sums *self, Column *column, double value) {
     uint64_t bits;
     memcpy(&bits, &value, sizeof bits);
     uint64_t top_bits = bits >> MANTISSA_BITS;
@@ -91,13 +95,19 @@ static inline bool add_value(Sums *self, Column *column, double value, uint32_t 
     while (*link && (*link)->top_bits != top_bits) {
         link = &(*link)->next;
     }
-    if (!*link) {
-        if (!(*link = allocate(self, sizeof **link))) {
-            return false;
-        }
+    if (!*link && (*link = allocate(self, sizeof **link))) {
         (*link)->top_bits = top_bits;
     }
-    Octave *octave = *link;
+    return *link;
+}
+
+static inline bool add_value(Sums *self, Column *column, double value, uint32_t times) {
+    Octave *octave = octave_of(self, column, value);
+    if (!octave) {
+        return false;
+    }
+    uint64_t bits;
+    memcpy(&bits, &value, sizeof bits);
     octave->counts[(bits >> (MANTISSA_BITS - BUCKET_BITS)) % BUCKETS] += times;
     double high;
     bits = bits >> LOW_BITS << LOW_BITS;
@@ -117,7 +127,7 @@ static inline uint64_t bits_at(const Codes *codes, Py_ssize_t row, int code_bits
 }
 
 /* A column's type takes the low `width` bytes. */
-static inline bool add_bits(Sums *self, Column *column, uint64_t bits, int width, uint32_t times) {
+static inline double value_of(uint64_t bits, int width) {
     double value = (uint8_t)bits;
     if (width == 8) {
         memcpy(&value, &bits, sizeof value);
@@ -126,6 +136,11 @@ static inline bool add_bits(Sums *self, Column *column, uint64_t bits, int width
         memcpy(&single, &bits, sizeof single);
         value = single;
     }
+    return value;
+}
+
+static inline bool add_bits(Sums *self, Column *column, uint64_t bits, int width, uint32_t times) {
+    double value = value_of(bits, width);
     if (fabs(value) <= self->limit) {
         return add_value(self, column, value, times);
     }
@@ -174,6 +189,47 @@ static inline bool add_each(Sums *self, Column *column, Codes codes, Py_ssize_t 
     return true;
 }
 
+/* How many of a rounded float's 16 bits lie below its bucket, if `add_by_table` can take the column. Else -1.
+ *
+ * Every value up to the end of the last bucket must be positive, normal and within the limit, and have no low half.
+ */
+static int bits_below_bucket(const Sums *self, Codes codes, int width, uint32_t highest_code) {
+    int mantissa_bits = width == 4 ? FLT_MANT_DIG - 1 : MANTISSA_BITS;
+    int kept_bits = mantissa_bits - codes.shift, below = kept_bits - BUCKET_BITS;
+    if (width == 1 || below < 0 || below + LOW_BITS > COUNT_SHIFT || (highest_code >> below) + 1 >= TABLE_BUCKETS) {
+        return -1;
+    }
+    uint64_t negative = UINT64_C(1) << (8 * width - 1 - codes.shift), end = codes.base + highest_code + (1u << below);
+    bool is_plain = codes.base >> kept_bits && codes.base < negative && end < negative;
+    return is_plain && value_of(end << codes.shift, width) <= fmin(self->limit, FLT_MAX) ? below : -1;
+}
+
+/* For each bucket, one integer gets both the count and the sum of how far the codes are past its first. */
+static bool add_by_table(Sums *self, Column *column, Codes codes, Py_ssize_t from, Py_ssize_t to, int width,
+                         uint32_t highest_code, int below) {
+    const uint8_t *low = codes.planes, *high = low + codes.count;
+    uint32_t mask = (1u << below) - 1, start = (uint32_t)codes.base & mask;
+    uint32_t buckets = ((start + highest_code) >> below) + 1;
+    uint64_t table[TABLE_BUCKETS];
+    memset(table, 0, buckets * sizeof *table);
+    for (Py_ssize_t row = from; row < to; row++) {
+        uint32_t code = start + ((uint32_t)high[row] << 8 | low[row]);
+        table[code >> below] += UINT64_C(1) << COUNT_SHIFT | (code & mask);
+    }
+    for (uint32_t bucket = 0; bucket < buckets; bucket++) {
+        if (table[bucket]) {
+            uint64_t first = codes.base - start + (bucket << below);
+            double value = value_of(first << codes.shift, width);
+            double unit = value_of((first + 1) << codes.shift, width) - value;
+            if (!add_value(self, column, value, (uint32_t)(table[bucket] >> COUNT_SHIFT))) {
+                return false;
+            }
+            octave_of(self, column, value)->sums[0] += unit * (double)(table[bucket] % (UINT64_C(1) << COUNT_SHIFT));
+        }
+    }
+    return true;
+}
+
 static bool add_column(Sums *self, Column *column, Codes codes, Py_ssize_t from, Py_ssize_t to, int width) {
     if (codes.code_bits < 8) {
         uint32_t ones = codes.code_bits ? count_ones(codes.planes, from, to) : 0;
@@ -182,6 +238,17 @@ static bool add_column(Sums *self, Column *column, Codes codes, Py_ssize_t from,
     }
     if (width == 1 && codes.code_bits == 8 && !codes.base && !codes.shift) {
         return add_bytes(self, column, codes.planes + from, codes.planes + to);
+    }
+    if (codes.code_bits == 16 && to - from >= TABLE_FROM_ROWS) {
+        uint8_t top = 0;
+        for (const uint8_t *high = codes.planes + codes.count, *at = high + from; at < high + to; at++) {
+            top = *at > top ? *at : top;
+        }
+        uint32_t highest_code = (uint32_t)top << 8 | 0xff;
+        int below = bits_below_bucket(self, codes, width, highest_code);
+        if (below >= 0) {
+            return add_by_table(self, column, codes, from, to, width, highest_code, below);
+        }
     }
     switch (codes.code_bits) {
     case 16:

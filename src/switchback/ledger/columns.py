@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from itertools import repeat
-from typing import Any
+from typing import Any, Protocol
 
 import msgspec
 import numpy as np
@@ -15,6 +15,15 @@ Asked = tuple[str, ...] | bool
 """The experiments that some rows' node had asked for. True for all, and False if nobody knows."""
 
 
+class Dated(Protocol):
+    """What a `Deliver` says of its batch's clock."""
+
+    @property
+    def clock_in_doubt(self) -> bool: ...
+
+    def trusts_clock(self, experiment: str) -> bool: ...
+
+
 class Run(msgspec.Struct, frozen=True, gc=False):
     """A group, its bytes, and its place in fleet time."""
 
@@ -24,7 +33,8 @@ class Run(msgspec.Struct, frozen=True, gc=False):
     origin_us: int
     last_us: int
     """Times stop here: at the group's declared end, or at its arrival if that is earlier."""
-    clock_in_doubt: bool = False
+    distrusted: Dated | None = None
+    """Its batch's record, if that has the clock in doubt for any experiment."""
     is_counted: bool = False
     """Its stream counts requests as they begin."""
     asked: Asked = True
@@ -32,7 +42,8 @@ class Run(msgspec.Struct, frozen=True, gc=False):
     @property
     def stamps(self) -> tuple[Stamp, ...]:
         """As they are tallied. The group has them as the node made them."""
-        return tuple(map(_doubted, self.group.stamps)) if self.clock_in_doubt else self.group.stamps
+        record, stamps = self.distrusted, self.group.stamps
+        return stamps if record is None else tuple(_as_tallied(stamp, record) for stamp in stamps)
 
     @property
     def first_us(self) -> int:
@@ -49,20 +60,21 @@ def runs_of(
     planes: bytes,
     shift_us: int,
     arrived_us: int,
-    clock_in_doubt: bool = False,
+    record: Dated | None = None,
     watermark_us: int = 0,
 ) -> list[Run]:
     """`watermark_us` is the stream's, before this batch."""
     runs: list[Run] = []
     is_counted = batch.unrecorded is not None
     asked = _asked(batch, watermark_us)
+    distrusted = record if record and record.clock_in_doubt else None
     for group in batch.groups:
         offset = runs[-1].offset + runs[-1].group.size_bytes if runs else 0
         last_us = group.last_us + shift_us
         if last_us > arrived_us:
             last_us = arrived_us
         runs.append(
-            Run(group, planes, offset, group.first_us + shift_us, last_us, clock_in_doubt, is_counted, asked)
+            Run(group, planes, offset, group.first_us + shift_us, last_us, distrusted, is_counted, asked)
         )
     return runs
 
@@ -76,8 +88,9 @@ def _asked(batch: Batch, watermark_us: int) -> Asked:
     return (batch.watermark_us or 0) > watermark_us
 
 
-def _doubted(stamp: Stamp) -> Stamp:
-    return msgspec.structs.replace(stamp, status=Status.CLOCK) if stamp.status is Status.CONFIRMED else stamp
+def _as_tallied(stamp: Stamp, record: Dated) -> Stamp:
+    stands = stamp.status is not Status.CONFIRMED or record.trusts_clock(stamp.experiment)
+    return stamp if stands else msgspec.structs.replace(stamp, status=Status.CLOCK)
 
 
 def times_of(runs: Sequence[Run]) -> NDArray[np.int64]:

@@ -6,6 +6,7 @@ batches, and a seal says how much of its block that covers. What no stream repor
 
 from collections.abc import Mapping
 
+from switchback.ledger import clients
 from switchback.ledger.roster import RosterEntry
 from switchback.ledger.seal import SERVING_ROLES, Death
 from switchback.ledger.state import State
@@ -27,6 +28,8 @@ def take(state: State, batch: Batch, shift_us: int) -> None:
         for tally in state.tallies:
             if tally.format > 5 and from_us < tally.plan.end_us and tally.plan.start_us < to_us:
                 tally.with_unwatched_clients[batch.stream] = None
+    if batch.clients:
+        clients.take(state, batch, shift_us)
     for told in batch.deaths or ():
         alive_us = min(max(told.alive_us + shift_us, stream.watermark_us), state.at_us)
         dead_us = state.at_us if told.dead_us is None else min(told.dead_us + shift_us, state.at_us)
@@ -40,6 +43,9 @@ def note_coverage(tally: Tally, streams: Mapping[str, RosterEntry]) -> None:
     for key, stream in streams.items():
         if stream.lived_in(tally.plan):
             tally.counts_requests |= stream.counts_requests
+            if stream.clients:
+                tally.add_clients(name for name, at_us in stream.clients.items() if at_us < tally.plan.end_us)
+            tally.central += bool(stream.source and stream.source.central)
             tally.has_watched |= stream.reports_deaths
             is_unwatched = not stream.reports_deaths and stream.role in (*SERVING_ROLES, "cache")
             tally.unwatched += is_unwatched or key in tally.with_unwatched_clients

@@ -1,17 +1,15 @@
 """Which of a batch's measurements are late: the answer for its node, and a note for each block."""
 
 from collections import Counter
-from math import inf
 
 from switchback.ledger.columns import Run
+from switchback.ledger.gaps import lost_stamps
 from switchback.ledger.seal import LateNote, Report
 from switchback.ledger.state import State
 from switchback.spans import Span, union
-from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.batch import Batch
 from switchback.wire.messages import LateAnswer
 from switchback.wire.rounding import TICK_US
-from switchback.wire.stamp import Stamp, Status
 
 
 def answer_to(
@@ -20,7 +18,7 @@ def answer_to(
     count, by_block = 0, Counter[tuple[str, int]]()
     spans_us: list[Span] = []
     for run in runs:
-        late, in_blocks = state.sealed.late_in(run, lost := _lost_stamps(state, run))
+        late, in_blocks = state.sealed.late_in(run, lost := lost_stamps(state, run))
         spans_us += [(run.first_us, run.last_us + TICK_US)] if lost else state.sealed.spans_in(run)
         count += late
         by_block.update(in_blocks)
@@ -34,16 +32,3 @@ def answer_to(
         notes.append(LateNote(state.cluster, experiment, block, batch.stream, node, late))
     own_us = [(start - shift_us, end - shift_us) for start, end in union(spans_us) if count < batch.count]
     return LateAnswer(batch.seq, count, dict(by_experiment), tuple(own_us)), notes
-
-
-def _lost_stamps(state: State, run: Run) -> list[Stamp]:
-    """Those that confirm a block which a restore lost, or which only the lost history knew of."""
-    if state.restored_us is None:
-        return []
-    settled = run.first_us < max(state.restored_us, state.at_us - NEWBORN_WAIT_US)
-
-    def lost(stamp: Stamp) -> bool:
-        unknown = settled and stamp.block > state.opened.get(stamp.experiment, -1)
-        return unknown or stamp.block >= state.lost_from.get(stamp.experiment, inf)
-
-    return [stamp for stamp in run.group.stamps if stamp.status is Status.CONFIRMED and lost(stamp)]

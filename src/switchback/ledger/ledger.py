@@ -20,11 +20,12 @@ from typing import Literal
 import msgspec
 
 from switchback.errors import FormatError
-from switchback.ledger import appliers, calls, deaths, late_answers, long_requests, sealing, sources
+from switchback.ledger import appliers, calls, deaths, gaps, late_answers, long_requests, sealing, sources
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.fold import FIRST_MINUTES_US, Fold, Kinds, RunningTotals
 from switchback.ledger.merge import SealPart, merge
+from switchback.ledger.old_batches import as_read_in
 from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import (
     RESTORE,
@@ -35,6 +36,7 @@ from switchback.ledger.records import (
     Dropped,
     Join,
     Leave,
+    Lost,
     Mark,
     MarksArchived,
     Open,
@@ -55,13 +57,14 @@ from switchback.ledger.records import (
 from switchback.ledger.refold import withdraw
 from switchback.ledger.rewind import rewind
 from switchback.ledger.roster import RosterEntry
-from switchback.ledger.seal import LATEST_FORMAT, Doubt, Missing, Report, Seal
+from switchback.ledger.seal import LATEST_FORMAT, Doubt, Missing, MissingReason, Report, Seal
 from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.ledger.totals import add_minutes
 from switchback.schedule.plan import BlockPlan
-from switchback.wire.batch import Batch, checksum_of, decode_batch
+from switchback.wire.batch import Batch, OwnSuspension, checksum_of, decode_batch
 from switchback.wire.frames import decode
+from switchback.wire.vouch import Vouch
 
 _SUM_BYTES, _TALLY_BYTES = 256, 16
 _state_decoder = msgspec.msgpack.Decoder(State)
@@ -76,7 +79,7 @@ class Ledger:
         self.work_bytes = 0
         """What its open blocks have cost it, in the bytes of batches that take as long. It only grows."""
         self.greeted: dict[str, int] = {}
-        """How often each stream has registered with this object since its last batch."""
+        """How often each stream has registered since its last batch, or since the shard last resumed."""
         self._is_unlogged = is_unlogged
         """Its log is empty or of the old rules, so nothing there says which format it has."""
         self._folding: Fold | None = None
@@ -84,6 +87,8 @@ class Ledger:
         self._drained: RunningTotals = {}
         self._kinds: Kinds = frozenset()
         self._openings: dict[int, RunningTotals] = {}
+        self.own_suspensions: dict[str, OwnSuspension] = {}
+        """By experiment, the latest that a stream has told of. For the harm watch, and in no checkpoint."""
 
     @classmethod
     def empty(cls, cluster: str) -> "Ledger":
@@ -124,12 +129,16 @@ class Ledger:
                 self.state.parts.append(self.close(record.experiment, record.block))
             case Dropped():
                 self._drop(record)
+            case Lost():
+                for dropped in gaps.note_gap(self.state, record):
+                    self._drop(dropped)
             case Split():
                 self._narrow(record)
             case Open():
                 self._open(record.plan)
             case Resume():
                 sealing.note_resumed(self.state)
+                self.greeted.clear()  # It was the outage that ended those tries.
             case Join():
                 self._join(record)
             case Leave():
@@ -162,10 +171,12 @@ class Ledger:
     def deliver(self, record: Deliver, batch: Batch, planes: bytes) -> list[Report]:
         """`apply`, for a caller that has decoded the batch. It must be new, and its stream on the roster."""
         state = self.state
+        if state.format < LATEST_FORMAT:
+            batch = as_read_in(state.format, batch)
         stream = state.roster.streams[batch.stream]
         progress = state.progress[batch.stream]
         shift_us = shift_of(batch, record.shift_us)
-        runs = runs_of(batch, planes, shift_us, state.at_us, record.clock_in_doubt, stream.watermark_us)
+        runs = runs_of(batch, planes, shift_us, state.at_us, record, stream.watermark_us)
         self.work_bytes += len(state.tallies) * _TALLY_BYTES
         if not record.courier:
             self._hear(stream)
@@ -181,8 +192,15 @@ class Ledger:
                 min(span.from_us + shift_us, state.at_us),
                 min(span.to_us + shift_us, state.at_us),
             )
-            state.roster.add_gap(batch.stream, from_us, max(to_us, from_us + 1), "dropped", span.count)
+            count = (span.count or None) if span.node else span.count
+            reason: MissingReason = "lost" if count is None else "dropped"
+            state.roster.add_gap(batch.stream, from_us, max(to_us, from_us + 1), reason, count, span.node)
         deaths.take(state, batch, shift_us)
+        for own in batch.suspensions:
+            for tally in state.tallies:
+                if tally.plan.experiment == own.experiment:
+                    self.own_suspensions[own.experiment] = own
+                    tally.own_suspensions += tally.plan.start_us <= own.from_us < tally.plan.end_us
         progress.next_seq, progress.checksum = batch.seq + 1, checksum_of(batch, record.batch)
         if (watermark_us := batch.watermark_us) is not None:
             if record.watermark_at_most_us is not None:
@@ -223,7 +241,8 @@ class Ledger:
 
     def doubts(self, plan: BlockPlan) -> tuple[Doubt, ...]:
         """The spans of an open block in which a target or a callback was not confirmed on its arm."""
-        return self.state.targets.doubts(plan, self.state.callbacks.unconfirmed(plan))
+        state = self.state
+        return state.targets.doubts(plan, state.callbacks.unconfirmed(plan), guard_reaches=state.format < 7)
 
     def is_open(self, plan: BlockPlan) -> bool:
         return any(tally.plan == plan for tally in self.state.tallies)
@@ -349,11 +368,7 @@ class Ledger:
             sources.take(state, batch.stream, report.source)
         elif report is not None:
             if record.clock_in_doubt:
-                report = msgspec.structs.replace(report, vouches=(), idle=())
-            if report.state and state.format < 6:  # The server that wrote this log knew no such field.
-                report = msgspec.structs.replace(
-                    report, state=msgspec.structs.replace(report.state, returned_as=0)
-                )
+                report = msgspec.structs.replace(report, vouches=_trusted(report.vouches, record), idle=())
             state.targets.take(stream.node, report, (tally.plan for tally in state.tallies), state.at_us)
 
     def _take_node_report(self, record: Deliver, batch: Batch, runs: list[Run], shift_us: int) -> None:
@@ -367,9 +382,7 @@ class Ledger:
             if shift_us and state.format > 5:
                 own = msgspec.structs.replace(own, from_us=own.from_us + shift_us, to_us=own.to_us + shift_us)
             to_us = min(own.to_us, state.at_us, record.watermark_at_most_us or state.at_us)
-            own = msgspec.structs.replace(
-                own, to_us=to_us, vouches=() if record.clock_in_doubt else own.vouches
-            )
+            own = msgspec.structs.replace(own, to_us=to_us, vouches=_trusted(own.vouches, record))
             state.callbacks.take(batch.stream, stream.node, own, plans := state.open_plans())
             if own.finished or stream.ended_us is not None:  # From a copy of a spool, no Close follows.
                 state.callbacks.end(batch.stream, plans, state.at_us, in_order=own.finished)
@@ -495,3 +508,7 @@ class Ledger:
         self.state.late.setdefault(batch.stream, []).append(answer)
         self.late_bytes += answer_bytes(answer)
         return notes
+
+
+def _trusted(vouches: tuple[Vouch, ...], record: Deliver) -> tuple[Vouch, ...]:
+    return tuple(vouch for vouch in vouches if record.trusts_clock(vouch.experiment))

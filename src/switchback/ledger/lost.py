@@ -12,10 +12,12 @@ from msgspec.structs import replace
 
 from switchback.ledger import rewind
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import RESTORE, Mark, Record, Upgrade
+from switchback.ledger.records import RESTORE, Lost, Mark, Record, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT
+from switchback.ledger.state import State
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History
+from switchback.spans import minus
 
 
 def first_open(ledger: Ledger, experiment: str) -> int:
@@ -29,6 +31,16 @@ def first_unsealed(ledger: Ledger, experiment: str) -> int:
     """Given a cluster's first shard."""
     closed = (part.plan.block for part in ledger.state.parts if part.plan.experiment == experiment)
     return min(closed, default=first_open(ledger, experiment))
+
+
+def records_due(state: State, histories: Iterable[History]) -> list[Lost]:
+    """For the gaps that the ledger does not know of yet."""
+    return [
+        Lost(history.name, *span)
+        for history in histories
+        for span in history.gaps_in(state.cluster)
+        if not history.loss and minus((span,), state.lost_blocks.get(history.name, ()))
+    ]
 
 
 def catch_up(ledger: Ledger, sealed: Iterable[BlockPlan]) -> None:

@@ -53,6 +53,11 @@ class Deliver(_Record, frozen=True, tag=4):
     """Only if that is before the batch's own."""
     place: str = ""
     """Its sender's, if the roster has another for the stream."""
+    only_for: tuple[str, ...] = ()
+    """If any are named, the clock is in doubt for these experiments alone."""
+
+    def trusts_clock(self, experiment: str) -> bool:
+        return not self.clock_in_doubt or (bool(self.only_for) and experiment not in self.only_for)
 
 
 class Leave(_Record, frozen=True, tag=5):
@@ -163,6 +168,14 @@ class CloneHeard(_Record, frozen=True, tag=19):
     place: str
 
 
+class Lost(_Record, frozen=True, tag=20):
+    """These blocks will never seal, and what is confirmed for them is late. The experiment goes on."""
+
+    experiment: str
+    first_block: int
+    end_block: int
+
+
 class Totalled(_Record, frozen=True, tag=30):
     """What this step's batches had outside every block. Those with nothing else are logged with no rows."""
 
@@ -194,6 +207,7 @@ Record = (
     | Dropped
     | CloneCutOff
     | CloneHeard
+    | Lost
     | Totalled
     | TotalsReported
 )

@@ -52,7 +52,7 @@ class Refold:
         plan, edges_us = self._plan, self._doubt_edges_us
         batch = decode_batch(record.batch)
         planes = None
-        for run in runs_of(batch, b"", shift_of(batch, record.shift_us), arrived_us, record.clock_in_doubt):
+        for run in runs_of(batch, b"", shift_of(batch, record.shift_us), arrived_us, record):
             if run.last_us < plan.start_us or run.first_us >= self._until_us:
                 continue
             if exclusion(stamp_for(plan.experiment, run.stamps), plan):

@@ -46,6 +46,8 @@ class RosterEntry(msgspec.Struct, array_like=True, gc=False):
     counts_requests: bool = False
     place: str = ""
     """Where its batches last came from, so that a new owner can tell if it goes on elsewhere."""
+    clients: dict[str, int] | None = None
+    """Those of a relay that have not left, and when each joined."""
 
     @property
     def takes_questions(self) -> bool:
@@ -86,8 +88,15 @@ class Roster(msgspec.Struct, array_like=True):
         return stream_id in self.streams and self.streams[stream_id].ended_us is None
 
     def add_gap(
-        self, stream_id: str, from_us: int, to_us: int, reason: MissingReason, count: int | None = None
+        self,
+        stream_id: str,
+        from_us: int,
+        to_us: int,
+        reason: MissingReason,
+        count: int | None = None,
+        node: str = "",
     ) -> None:
+        """`node` names a client of the stream."""
         stream = self.streams[stream_id]
         if from_us >= to_us:
             return
@@ -95,7 +104,8 @@ class Roster(msgspec.Struct, array_like=True):
         if len(gaps) >= _MAX_GAPS:
             last, gaps = gaps[-1], gaps[:-1]
             from_us, to_us, count = min(from_us, last.from_us), max(to_us, last.to_us), None
-        stream.gaps = (*gaps, Missing(stream_id, stream.node, from_us, to_us, reason, count))
+            node = node if node == last.node else ""
+        stream.gaps = (*gaps, Missing(stream_id, node or stream.node, from_us, to_us, reason, count))
 
     def name_clone(self, stream_id: str, place: str, from_us: int, until_us: int) -> None:
         stream = self.streams[stream_id]

@@ -6,11 +6,12 @@ import msgspec
 from blake3 import blake3
 
 from switchback.schedule.plan import KEPT, BlockPlan
+from switchback.wire.series import Vanishing
 from switchback.wire.stamp import Arm
 
-Format = Literal[1, 2, 3, 4, 5, 6]
+Format = Literal[1, 2, 3, 4, 5, 6, 7]
 """Which rules a ledger follows, and which fields its seals have."""
-LATEST_FORMAT: Format = 6
+LATEST_FORMAT: Format = 7
 
 
 class MetricSummary(msgspec.Struct, frozen=True, array_like=True):
@@ -36,6 +37,7 @@ class ExcludedSummary(msgspec.Struct, frozen=True, array_like=True):
     slice_sums: tuple[float, ...]
 
 
+MAX_LISTED_VANISHINGS = 256
 SERVING_ROLES = ("app", "source")
 
 
@@ -126,6 +128,29 @@ class Deaths(msgspec.Struct, frozen=True, array_like=True):
     """How many of the block's apps, caches and sources would not have reported a death."""
 
 
+class Clients(msgspec.Struct, frozen=True, array_like=True):
+    """The processes that reported through relays in the block."""
+
+    count: int
+    """A name that is not listed counts once for each time that it joined a relay."""
+    listed: tuple[str, ...]
+
+
+class Vanished(msgspec.Struct, frozen=True, array_like=True):
+    """The times that a process lost series in a central store, with their last sample in the block."""
+
+    count: int
+    kept: int
+    """Of those, in the kept window."""
+    listed: tuple[Vanishing, ...]
+    """The earliest of them."""
+
+    def plus(self, other: "Vanished | None") -> "Vanished":
+        other = other or Vanished(0, 0, ())
+        listed = sorted(self.listed + other.listed)[:MAX_LISTED_VANISHINGS]
+        return Vanished(self.count + other.count, self.kept + other.kept, tuple(listed))
+
+
 class Requests(msgspec.Struct, frozen=True, array_like=True):
     """Of the streams that count their requests as they begin."""
 
@@ -205,6 +230,13 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     """The settings that its agents drive, or None if that is not known. Format 5 ends before this."""
     unasked: int = 0
     """Confirmed measurements in the kept window that lacked the arm; see `ledger.appliers`."""
+    own_suspensions: int = 0
+    """How often a stream that was cut off left treatment by itself. Format 6 ends before this."""
+    clients: Clients | None = None
+    """None if it had no relay, or only idle ones."""
+    vanished: Vanished | None = None
+    central: int = 0
+    """How many of its streams read a central store, whose requests have no stamps of their own."""
 
     def doubts_in(self, shard: str) -> tuple[Doubt, ...]:
         return (*self.doubts, *(each for each in self.shard_doubts if each.shard == shard))

@@ -18,11 +18,12 @@ import msgspec
 
 from switchback.errors import FormatError
 from switchback.ledger.roster import OWNER_KEPT_US, Owner, RosterEntry
-from switchback.ledger.seal import Missing
+from switchback.ledger.seal import Missing, Vanished
 from switchback.ledger.state import State
+from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Batch
-from switchback.wire.series import UNTIL_READ_US, SourceReport, SourceState, is_same_start
+from switchback.wire.series import UNTIL_READ_US, SourceReport, SourceState, Vanishing, is_same_start
 from switchback.wire.source_names import identity_of
 
 
@@ -203,8 +204,6 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
         roster.add_uncertain(stream_id, msgspec.structs.replace(span, to_us=to_us))
     if report.state:
         before_server, stream.source = _server_of(stream), report.state
-        if state.format < 6:  # The server that wrote this log knew no such field.
-            stream.source = msgspec.structs.replace(report.state, lacks=())
         if before_server != _server_of(stream):
             if (its := roster.owners.get(before_server)) and its.stream == stream_id:
                 del roster.owners[before_server]
@@ -222,6 +221,15 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
             state.targets.note_interval(tally.plan, report.interval_us)
         if report.ticks and report.ticks[0] < tally.plan.end_us and tally.plan.start_us <= report.ticks[1]:
             state.targets.note_reach(tally.plan, report.ticks[2])
+        if report.vanished:
+            _note_vanished(tally, report.vanished)
+
+
+def _note_vanished(tally: Tally, told: Iterable[Vanishing]) -> None:
+    plan = tally.plan
+    if its := tuple(each for each in told if plan.start_us <= each.last_us < plan.end_us):
+        kept = sum(each.last_us >= plan.start_us + plan.washout_us for each in its)
+        tally.vanished = Vanished(len(its), kept, its).plus(tally.vanished)
 
 
 def _leave_open(state: State, stream_id: str, agent: str) -> None:

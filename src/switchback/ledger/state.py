@@ -14,7 +14,7 @@ from switchback.ledger.tally import Tally
 from switchback.ledger.targets import Targets
 from switchback.ledger.totals import Minutes
 from switchback.schedule.plan import BlockPlan
-from switchback.spans import Span
+from switchback.spans import Span, Spans
 from switchback.wire.messages import LateAnswer
 
 
@@ -43,7 +43,7 @@ class State(msgspec.Struct, array_like=True):
     archived_marks: bytes | None = None
     archived_answers: bytes | None = None
     restored_us: int | None = None
-    """When it was last restored from a backup."""
+    """When it was last restored from a backup, or else first lost blocks."""
     lost_from: dict[str, int] = {}
     """By experiment that a restore ended, the first block that will never be sealed."""
     start: str = FIRST
@@ -64,6 +64,8 @@ class State(msgspec.Struct, array_like=True):
     forgotten_calls_s: int | None = None
     """The latest `taken_s` of a call that it no longer remembers."""
     ports: Ports = msgspec.field(default_factory=Ports)
+    lost_blocks: dict[str, Spans] = {}
+    """By experiment."""
 
     @property
     def is_split(self) -> bool:

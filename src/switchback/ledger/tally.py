@@ -1,14 +1,16 @@
 """The running totals of a block that is not sealed yet."""
 
 import math
+from bisect import bisect_left
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import chain
 from operator import add, attrgetter
 
 import msgspec
 
 from switchback.ledger.seal import (
+    Clients,
     Death,
     Deaths,
     ExcludedSummary,
@@ -21,12 +23,14 @@ from switchback.ledger.seal import (
     OutlastingSummary,
     Requests,
     Seal,
+    Vanished,
 )
 from switchback.ledger.values import Summary, add_parts
 from switchback.schedule.plan import KEPT, SLICES, BlockPlan
 from switchback.wire.stamp import Arm, Stamp, Status
 
 MAX_LISTED_DEATHS = 256
+MAX_LISTED_CLIENTS = 2000
 _VERSIONS_AHEAD = 64
 """A stamp from further beyond the block's version is nonsense, and must not be able to swell the seal."""
 
@@ -180,6 +184,20 @@ class Tally(msgspec.Struct, array_like=True):
     has_asking_cache: bool = False
     driven: tuple[str, ...] | None = ()
     """See `ledger.appliers` for these."""
+    own_suspensions: int = 0
+    clients: list[str] = []
+    """In order."""
+    unlisted_clients: int = 0
+    vanished: Vanished | None = None
+    central: int = 0
+
+    def add_clients(self, names: Iterable[str]) -> None:
+        listed = self.clients
+        for name in names:
+            if listed[(at := bisect_left(listed, name)) : at + 1] != [name]:
+                listed.insert(at, name)
+        self.unlisted_clients += max(0, len(listed) - MAX_LISTED_CLIENTS)
+        del listed[MAX_LISTED_CLIENTS:]
 
     def add_deaths(self, deaths: Sequence[Death], unlisted: int = 0) -> None:
         self.deaths = sorted([*self.deaths, *deaths], key=lambda each: (each.alive_us, each))[
@@ -245,6 +263,11 @@ class Tally(msgspec.Struct, array_like=True):
         self.unasked = dict(Counter(self.unasked) + Counter(other.unasked))
         self.has_asking_cache |= other.has_asking_cache
         self.add_driven(other.driven)
+        self.add_clients(other.clients)
+        self.unlisted_clients += other.unlisted_clients
+        self.own_suspensions += other.own_suspensions
+        self.vanished = other.vanished.plus(self.vanished) if other.vanished else self.vanished
+        self.central += other.central
         unscheduled = filter(None, (self.unscheduled, other.unscheduled))
         self.unscheduled = max(unscheduled, key=attrgetter("to_us"), default=None)
 
@@ -256,6 +279,7 @@ class Tally(msgspec.Struct, array_like=True):
         deaths = Deaths(self.death_count, tuple(self.deaths), self.unwatched)
         counted = self.counts_requests or (self.recorded > 0 and self.format > 5)
         unasked = max((self.unasked.get(metric, 0) for metric in self.asked), default=0)
+        clients = Clients(len(self.clients) + self.unlisted_clients, tuple(self.clients))
         return Seal(
             cluster=cluster,
             plan=self.plan,
@@ -280,4 +304,8 @@ class Tally(msgspec.Struct, array_like=True):
             outlasting=tuple(each.finish(arm) for arm, each in sorted(self.outlasting.items())),
             driven=self.driven,
             unasked=0 if self.has_asking_cache else unasked,
+            own_suspensions=self.own_suspensions,
+            vanished=self.vanished,
+            central=self.central,
+            clients=clients if clients.count else None,
         )

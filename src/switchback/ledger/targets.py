@@ -185,8 +185,11 @@ class Targets(msgspec.Struct, array_like=True):
                 found.append(CacheTrouble(cluster, name, trouble, has_agent, detail))
         return found
 
-    def doubts(self, plan: BlockPlan, of_callbacks: Spans = ()) -> tuple[Doubt, ...]:
-        """By target, then in order of time."""
+    def doubts(
+        self, plan: BlockPlan, of_callbacks: Spans = (), guard_reaches: bool = False
+    ) -> tuple[Doubt, ...]:
+        """By target, then in order of time. Before format 7, one in the guard window reached back too."""
+        kept_end_us = plan.end_us if guard_reaches else plan.end_us - plan.guard_us
         doubts = tuple(self._doubts(plan)) if self.known else ()
         doubts += tuple(
             Doubt(CALLBACKS, max(plan.start_us, from_us - from_us % self.tick_us), to_us)
@@ -197,7 +200,7 @@ class Targets(msgspec.Struct, array_like=True):
         return tuple(
             Doubt(name, *span)
             for name, own in groupby(doubts, attrgetter("cache"))
-            for span in union(self._widened(each, plan) for each in own)
+            for span in union(self._widened(each, plan, kept_end_us) for each in own)
         )
 
     def causes_in(self, plan: BlockPlan) -> tuple[Explained, ...]:
@@ -212,8 +215,9 @@ class Targets(msgspec.Struct, array_like=True):
         if left_us is not None and left_us < plan.end_us:
             yield Explained(name, max(left_us, plan.start_us), plan.end_us, UNREACHED)
 
-    def _widened(self, doubt: Doubt, plan: BlockPlan) -> Span:
-        is_kept = doubt.to_us > plan.start_us + plan.washout_us
+    def _widened(self, doubt: Doubt, plan: BlockPlan, kept_end_us: int) -> Span:
+        """Every flip has a doubt on both sides, which must cost the kept window no gauge's sample."""
+        is_kept = doubt.to_us > plan.start_us + plan.washout_us and doubt.from_us < kept_end_us
         reach_us = self.longest_reach_us.get(block_key(plan), 0) * is_kept
         longer_us = max(reach_us, self.longest_interval_us.get(block_key(plan), 0))
         from_us = doubt.from_us - reach_us

@@ -97,10 +97,19 @@ async def find_answers(
         newest = entry.earlier
 
 
-async def read_every_page(store: SegmentStore, root: bytes | None, last: bytes | None) -> None:
-    for child in (await _mark_page(store, root)).children.values():
-        await read_every_page(store, child, None)
-    while last is not None:
+async def read_every_page(
+    store: SegmentStore,
+    root: bytes | None,
+    last: bytes | None,
+    known_root: bytes | None = None,
+    known_last: bytes | None = None,
+) -> None:
+    """Short of those that an earlier state of the archive has too."""
+    if root != known_root:
+        known = (await _mark_page(store, known_root)).children
+        for digit, child in (await _mark_page(store, root)).children.items():
+            await read_every_page(store, child, None, known.get(digit))
+    while last is not None and last != known_last:
         last = (await _answer_page(store, last)).previous
 
 

@@ -23,6 +23,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 import zstandard
+from blake3 import blake3
 
 from switchback.errors import UnavailableError
 from switchback.ledger.dedupe import DedupeMark
@@ -32,7 +33,7 @@ from switchback.ledger.merge import SealPart
 from switchback.ledger.migration import migrated, ready_for, stored_ledger
 from switchback.ledger.records import Dropped, Open, PartClosed, PartMerged, Sealed, Step, Withdraw
 from switchback.ledger.rewind import UNNOTICED_US
-from switchback.ledger.seal import Report
+from switchback.ledger.seal import Report, Seal
 from switchback.ledger.shards import FIRST, cluster_of, shard_name, start_of
 from switchback.ledger.totals import Minutes
 from switchback.log.parts import get_whole, needs_parts, parts_in
@@ -55,6 +56,7 @@ _FEWEST_SEGMENTS, _STATE_TIMES = 16, 24
 """Or after both: that many segments, with that many times the last state's bytes. So a busy shard is replayed
 in a quarter of the time, and stores 3% more."""
 STRETCH_SEGMENTS = 8
+SHORT_DIGEST_BYTES = 10
 _READ_AHEAD_SEGMENTS = 16
 _REPLAY_TURN_BYTES = 1 << 20
 _RETIRED_MARK = struct.Struct(">16sQ?")
@@ -86,6 +88,25 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
         return self.tail is not None and kind_of(self.tail.pack) == "kept"
 
 
+class HeadNote(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """The head that a step's commit makes, for a rebuild without the metadata (see `backup.log_ends`).
+
+    What is stored beside the step has no place yet, so the note has the first bytes of digests.
+    """
+
+    start: str
+    claim: int
+    """The revision of its owner's claim, as grants count them. Unlike an epoch, it never starts again."""
+    number: int
+    """Among that owner's drafts."""
+    reports: bytes = b""
+    checkpoint: tuple[bytes, ...] = ()
+    """Its state and its chapter."""
+    parts: bytes = b""
+    new_shard: tuple[str, bytes, bytes] | None = None
+    """The name and the checkpoint of the shard that it splits off."""
+
+
 class Segment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     format: Literal[1, 2]
     cluster: str
@@ -94,6 +115,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     step: Step
     shortcuts: Sequence[Ref] = ()
     """Some of the earlier segments since the checkpoint, oldest first."""
+    note: HeadNote | None = None
 
 
 class Chapter(msgspec.Struct, frozen=True, array_like=True):
@@ -148,6 +170,12 @@ _seal_parts = msgspec.msgpack.Decoder(SealParts)
 _retired = msgspec.msgpack.Decoder(Retired)
 
 
+def short_digest(segment: bytes | Ref | None) -> bytes:
+    if segment is None:
+        return b""
+    return (segment.digest if isinstance(segment, Ref) else blake3(segment).digest())[:SHORT_DIGEST_BYTES]
+
+
 def decode_head(data: bytes) -> Head:
     return decode(_heads, data, "log head")
 
@@ -179,6 +207,11 @@ def encode_reports(link: Reports) -> bytes:
         return msgspec.msgpack.encode(link)
     packed = zstandard.compress(reports, 1)
     return msgspec.msgpack.encode(msgspec.structs.replace(link, format=3, reports=[], packed=packed))
+
+
+def encode_receipt(link: Ref) -> bytes:
+    """Proof that a link was committed, for the day when the next is lost. It is an empty link of no chain."""
+    return encode_reports(Reports(FORMAT, link, []))
 
 
 def decode_reports(data: bytes) -> Reports:
@@ -228,9 +261,9 @@ async def state_refs(store: SegmentStore, checkpoint: Checkpoint) -> list[Ref]:
     return [checkpoint.state, *parts]
 
 
-async def step_refs(store: SegmentStore, chapter: Chapter, expired: Callable[[str], bool]) -> list[Ref]:
+async def step_refs(store: SegmentStore, chapter: Chapter, is_gone: Callable[[Ref], bool]) -> list[Ref]:
     """Every segment that holds some of the chapter's steps."""
-    lists = [await store.get(ref) for ref in chapter.in_parts if not expired(ref.pack)]
+    lists = [await store.get(ref) for ref in chapter.in_parts if not is_gone(ref)]
     return [*chapter.segments, *chain.from_iterable(map(parts_in, lists))]
 
 
@@ -312,6 +345,7 @@ class Draft(NamedTuple):
     ready: dict[str, int] = {}  # noqa: RUF012
     keeps_parts: bool = False
     """Those that the head already leads to."""
+    has_seals: bool = False
 
     def in_chapter_lane(self, index: int) -> bool:
         """Of a segment in `raw`. So is a new shard's state, since its first step may be in any lane."""
@@ -334,6 +368,9 @@ class LogWriter:
         self.key = HEADS + shard
         self.head = head
         self.revision = revision
+        self.revisions_before = 0
+        """Those of the install's earlier metadata stores."""
+        self._claim, self._drafts = revision, 0
         self._chapter: list[Ref] = []
         self._chapter_at_us = 0
         self._repeated: dict[str, int] = {}
@@ -426,39 +463,56 @@ class LogWriter:
         ready: dict[str, int] | None = None,
         parts: Sequence[SealPart] = (),
         totals: Minutes | None = None,
+        upper: Ledger | None = None,
     ) -> Draft:
-        """`ready` and `parts` are what the cluster's other shards must know after the step."""
+        """`ready` and `parts` are what the cluster's other shards must know after the step.
+
+        If the step is a split, `upper` is the half that leaves.
+        """
         encode, head = msgspec.msgpack.encode, self.head
         shortcuts: Sequence[Ref] = ()
         if state_before is None and len(self._chapter) % STRETCH_SEGMENTS == STRETCH_SEGMENTS - 1:
             shortcuts = self._chapter[STRETCH_SEGMENTS - 1 :: STRETCH_SEGMENTS]
-        raw = [encode(Segment(FORMAT, self.cluster, head.epoch, head.tail, step, shortcuts))]
-        self._draft_in_parts = needs_parts(raw[0])
+        raw: list[bytes] = []
+        checkpoint = (head.checkpoint.state, head.checkpoint.chapter) if head.checkpoint else ()
         if state_before is not None:
             chapter = Chapter(
                 1, head.checkpoint, self._chapter, self._chapter_at_us, self._in_parts, self._repeated
             )
             raw += state_before, encode(chapter)
+        checkpoint_digests = tuple(map(short_digest, raw or checkpoint))
         kept = (
             [encode_reports(Reports(FORMAT, head.reports, reports, totals or {}, step.at_us))]
             if reports or totals
             else []
         )
-        changed = any(
+        changed = bool(parts) and any(
             isinstance(record, PartClosed | PartMerged | Dropped | Sealed) for record in step.records
         )
         if has_parts := bool(parts) and (changed or state_before is not None):
             raw.append(encode(SealParts(1, list(parts))))
-        return Draft(raw, kept, state_before is not None, has_parts, None, ready or {}, bool(parts))
-
-    def with_new_shard(self, draft: Draft, upper: Ledger) -> Draft:
-        """The draft's step is a split, and `upper` is the half that leaves."""
-        checkpoint = (
-            upper.checkpoint(),
-            msgspec.msgpack.encode(Chapter(1, None, [], upper.state.at_us, (), self._repeated)),
+        parts_digest = short_digest(raw[-1] if has_parts else head.parts if parts else None)
+        name, new_shard = None, None
+        if upper:
+            raw += upper.checkpoint(), encode(Chapter(1, None, [], upper.state.at_us, (), self._repeated))
+            name = shard_name(self.cluster, upper.state.start)
+            new_shard = name, short_digest(raw[-2]), short_digest(raw[-1])
+        self._drafts += 1
+        note = HeadNote(
+            start_of(self.shard),
+            self.revisions_before + self._claim,
+            self._drafts,
+            short_digest(kept[0] if kept else head.reports),
+            checkpoint_digests,
+            parts_digest,
+            new_shard,
         )
-        name = shard_name(self.cluster, upper.state.start)
-        return draft._replace(raw=[*draft.raw, *checkpoint], new_shard=name)
+        raw.insert(0, encode(Segment(FORMAT, self.cluster, head.epoch, head.tail, step, shortcuts, note)))
+        self._draft_in_parts = needs_parts(raw[0])
+        has_seals = any(isinstance(report, Seal) for report in reports)
+        return Draft(
+            raw, kept, state_before is not None, has_parts, name, ready or {}, bool(parts), has_seals
+        )
 
     def next_head(self, draft: Draft, raw: list[Ref], kept: list[Ref]) -> Head:
         """Given where the draft has been stored."""

@@ -37,7 +37,7 @@ async def whole_stretches(
     while chapter and chapter.date_us(experiment) >= since_us:
         checkpoint, before = chapter.previous, None
         date_us = min(date_us, chapter.date_us(experiment))  # Fleet time may have been set back since.
-        if checkpoint and not expiry.covers(checkpoint.chapter.pack):
+        if checkpoint and not expiry.is_gone(checkpoint.chapter):
             before = await read_chapter(store, checkpoint)
         if expiry.covers_any(chapter.segments) or (
             checkpoint and await is_expired(store, checkpoint, expiry)

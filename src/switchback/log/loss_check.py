@@ -1,8 +1,10 @@
 """Knowing whether every segment that the logs name still has a copy.
 
 A committed segment was on disks, so it can only be lost with a disk, a file or a server. A server that sees
-any such change, or that has just started, knows nothing until a walk (see `named`) has begun since. One
-server walks at a time, and leaves its answer in the metadata for all. Two that walk at once only waste work.
+any such change, or that has just started, knows nothing until a walk (see `named`) has begun since. The
+same holds once a restore has put in heads.
+
+One server walks at a time, and leaves its answer in the metadata. Two that walk at once only waste work.
 """
 
 import asyncio
@@ -19,6 +21,7 @@ from switchback.log.chain import HEADS, decode_head
 from switchback.log.named import Disks, Found, Summary, find_lost
 from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata.store import MetaStore, Outcome
+from switchback.periods import next_period
 from switchback.segments.expiry import Expiry
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.store import Peer, SegmentStore
@@ -67,7 +70,7 @@ class LossCheck:
         checked, due_s, revision, problem = None, -math.inf, 0, ""
         was_restored = False
         while True:
-            await asyncio.sleep(LOOK_EVERY_S)
+            await next_period(LOOK_EVERY_S)
             if was_restored != (was_restored := self._is_restored()):  # Its backup may have lacked segments.
                 self._segments.logs_replaced()
             if (changes := self._segments.changes()) == checked and _now_s() < due_s:
@@ -105,15 +108,14 @@ class LossCheck:
 
     async def _walk(self, last: Outcome) -> bool:
         """Return whether it left an answer."""
-        began_s, survey = _now_s(), self._segments.survey
+        began_s = _now_s()
         taken = await self._meta.transact(expect={TURN: last.revision_of(TURN)}, put={TURN: b""})
         if not taken.succeeded:
             return False
         keeping = asyncio.create_task(self._keep_turn())
         try:
             read = await self._meta.transact(read=WALKED)
-            await survey.look()
-            found = await walk_from(read, self._segments, survey, self._read_expiry)
+            found = await walk_from(read, self._segments, await self._segments.census(), self._read_expiry)
         finally:
             keeping.cancel()
         put = {}
@@ -143,6 +145,13 @@ async def walk_from(
         key.removeprefix(HEADS): decode_head(e.value) for key, e in read.entries.items() if key != ANSWER
     }
     return await find_lost(store, disks, heads, _answer_in(read).summary, read_expiry)
+
+
+def is_loss_outdated(outcome: Outcome, retention_revision: int) -> bool:
+    """Whether a loss that servers tell of may have been given up, by that write of the retention."""
+    answer = _answer_in(outcome)
+    is_confirmed = answer.lost_bytes and answer.revision >= retention_revision
+    return bool(policy_in(outcome).given_up) and not is_confirmed
 
 
 def _answer_in(outcome: Outcome) -> Answer:

@@ -23,7 +23,7 @@ from switchback.log.chain import Head, seal_part_refs
 from switchback.log.reach import LostLinkError, leaves
 from switchback.segments.expiry import Expiry
 from switchback.segments.pack import HEADER
-from switchback.segments.replicated.local import PACKS_PER_TURN
+from switchback.segments.replicated.turns import PACKS_PER_TURN
 from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind, SegmentStore
 from switchback.spans import Spans
 from switchback.wire.frames import decode

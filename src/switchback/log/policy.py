@@ -15,6 +15,7 @@ from switchback.clock import SECOND_US
 from switchback.segments import pack as packs
 from switchback.segments.expiry import Expiry
 from switchback.segments.store import Lane
+from switchback.spans import Spans
 
 _DATES_TO_AN_AGE = 32
 """Old periods are joined while they span less than this part of their age, so the list stays short."""
@@ -63,6 +64,8 @@ class Policy(msgspec.Struct, frozen=True, array_like=True):
     """`keep_us` also cuts short every longer `keep_raw`."""
     shared: dict[int, int] = {}
     """As in `Expiry`."""
+    given_up: dict[str, Spans] = {}
+    """As in `Expiry`."""
 
     @property
     def period(self) -> int:
@@ -71,7 +74,7 @@ class Policy(msgspec.Struct, frozen=True, array_like=True):
     @property
     def expiry(self) -> Expiry:
         before_period = max(self.before_period, self.periods[0].number)  # As earlier releases meant it.
-        return Expiry(before_period, frozenset(self.pinned), self.own, self.shared)
+        return Expiry(before_period, frozenset(self.pinned), self.own, self.shared, self.given_up)
 
     def period_at(self, time_us: int) -> int:
         return max((p.number for p in self.periods if p.began_us <= time_us), default=self.periods[0].number)

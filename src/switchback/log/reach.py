@@ -13,32 +13,37 @@ from switchback.log.chain import (
     Head,
     read_chapter,
     read_ledger,
-    read_reports,
     read_segment,
     read_tail,
     retired_volumes,
     state_refs,
     step_refs,
 )
+from switchback.log.reports import link_before
 from switchback.segments.expiry import Expiry
 from switchback.segments.pack import HEADER
 from switchback.segments.store import Ref, SegmentStore
+
+Archive = tuple[bytes | None, bytes | None]
+"""The root of a shard's archived marks, and its last page of late answers."""
 
 
 class LostLinkError(UnavailableError):
     """The install cannot read a link of a chain. What lies behind it is out of reach."""
 
 
-async def leaves(store: SegmentStore, head: Head, known: Head, expiry: Expiry) -> AsyncIterator[list[Ref]]:
+async def leaves(
+    store: SegmentStore, head: Head, known: Head, expiry: Expiry, known_archive: Archive = (None, None)
+) -> AsyncIterator[list[Ref]]:
     """Read every link of the head's chains through `store`, and yield the segments that they only list.
 
     Chapters and reports stop where they meet `known`, an earlier head of the same log.
     """
     try:
-        await _read_archive(store, head)
+        await read_archive(store, head, known_archive)
     except LostLinkError:  # A restore then begins from the checkpoint, if it can.
         with suppress(LostLinkError):
-            await _read_archive(store, replace(head, tail=None))
+            await read_archive(store, replace(head, tail=None), known_archive)
     checkpoint = head.checkpoint
     if checkpoint:
         with suppress(LostLinkError):
@@ -47,17 +52,17 @@ async def leaves(store: SegmentStore, head: Head, known: Head, expiry: Expiry) -
     with suppress(LostLinkError):
         while checkpoint not in (None, known.checkpoint):
             assert checkpoint is not None
-            refs = [] if expiry.covers(checkpoint.state.pack) else await state_refs(store, checkpoint)
-            if expiry.covers(checkpoint.chapter.pack):
+            refs = [] if expiry.is_gone(checkpoint.state) else await state_refs(store, checkpoint)
+            if expiry.is_gone(checkpoint.chapter):
                 checkpoint = None
             else:
                 chapter = await read_chapter(store, checkpoint)
-                refs, checkpoint = [*await step_refs(store, chapter, expiry.covers), *refs], chapter.previous
-            yield [ref for ref in refs if not expiry.covers(ref.pack)]
+                refs, checkpoint = [*await step_refs(store, chapter, expiry.is_gone), *refs], chapter.previous
+            yield [ref for ref in refs if not expiry.is_gone(ref)]
     ref = head.reports
     with suppress(LostLinkError):
         while ref is not None and ref != known.reports:
-            ref = (await read_reports(store, ref)).previous
+            ref = await link_before(store, ref)
 
 
 async def tail_past_lost_chapter(store: SegmentStore, head: Head) -> list[tuple[Ref, Step]] | None:
@@ -81,7 +86,11 @@ async def tail_past_lost_chapter(store: SegmentStore, head: Head) -> list[tuple[
     return None
 
 
-async def _read_archive(store: SegmentStore, head: Head) -> None:
+async def read_archive(store: SegmentStore, head: Head, known: Archive = (None, None)) -> None:
+    await read_every_page(store, *await archive_of(store, head), *known)
+
+
+async def archive_of(store: SegmentStore, head: Head) -> Archive:
     # In the order of a replay, which then meets the same lost link.
     tail = await tail_past_lost_chapter(store, head) or await read_tail(store, head)
     state = (await read_ledger(store, "", head.checkpoint)).state
@@ -92,4 +101,4 @@ async def _read_archive(store: SegmentStore, head: Head) -> None:
                 marks = record.root
             elif isinstance(record, AnswersArchived):
                 answers = record.page
-    await read_every_page(store, marks, answers)
+    return marks, answers

@@ -18,6 +18,13 @@ class _Undecoded(Reports, frozen=True):
     reports: list[msgspec.Raw]  # type: ignore[assignment]
 
 
+class _Link(msgspec.Struct, frozen=True, array_like=True):
+    """The first fields of `Reports`."""
+
+    format: int
+    previous: Ref | None
+
+
 class _Place(msgspec.Struct, frozen=True, array_like=True):
     """The first fields of a `BlockPlan`."""
 
@@ -34,6 +41,7 @@ class _Start(msgspec.Struct, frozen=True, array_like=True):
 
 
 _links = msgspec.msgpack.Decoder(_Undecoded)
+_link_starts = msgspec.msgpack.Decoder(_Link)
 _lists = msgspec.msgpack.Decoder(list[msgspec.Raw])
 _reports = msgspec.msgpack.Decoder(Report)
 _seals = msgspec.msgpack.Decoder(Seal)
@@ -91,3 +99,7 @@ async def read_link(store: SegmentStore, ref: Ref) -> Link:
     data = await get_whole(store, ref)
     await asyncio.sleep(0)  # A store may answer without ever yielding.
     return Link(data)
+
+
+async def link_before(store: SegmentStore, ref: Ref) -> Ref | None:
+    return decode(_link_starts, await get_whole(store, ref), "reports").previous

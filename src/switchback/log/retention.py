@@ -42,6 +42,8 @@ from switchback.log.lanes import UNKNOWN_KEEPS_S, is_overdue, keep_s_of
 from switchback.log.policy import MAX_PINS, Policy, RetentionPeriod
 from switchback.metadata import audit_trail
 from switchback.metadata.store import MetaStore, Outcome
+from switchback.metadata.watched_key import WatchedKey
+from switchback.periods import next_period
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History
 from switchback.segments import pack as packs
@@ -81,6 +83,7 @@ class Retention:
         """The last period, and when this server first saw it, on its monotonic clock."""
         self._period_us = LONGEST_PERIOD_US
         self.last_read = Policy()
+        self.key = WatchedKey(RETENTION)
         self.problem = ""
         """Why this server's last round failed, or what holds expiry up."""
 
@@ -101,16 +104,23 @@ class Retention:
 
     async def run(self, expire: Callable[[Expiry], Awaitable[None]]) -> None:
         """Every server runs this. Of those that race to take a step, any one may win."""
+        read = None
         while True:
             try:
-                await expire(policy_in(read := await self._meta.transact(read=[RETENTION])).expiry)
+                if read is None or self.key.is_due:
+                    with self.key.reading():
+                        read = await self._meta.transact(read=[RETENTION])
+                await expire(policy_in(read).expiry)
                 await self.step(read)
                 self.problem = _crowding(self.last_read)
             except (UnavailableError, FormatError) as error:
                 if self.problem != str(error):
                     log.warning("retention waits: %s", error)
                 self.problem = str(error)
-            await asyncio.sleep(min(_LOOK_EVERY_US, self._period_us) / SECOND_US)
+            if self._period_us <= _LOOK_EVERY_US:  # A look a moment early would cost a whole period.
+                await asyncio.sleep(self._period_us / SECOND_US)
+            else:
+                await next_period(_LOOK_EVERY_US / SECOND_US)
 
     async def step(self, read: Outcome | None = None) -> None:
         """Begin a period if one is due, learn what it needs, and let the oldest expire."""

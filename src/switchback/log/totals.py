@@ -1,11 +1,13 @@
 """Reading a shard's totals by the minute: those in its ledger, and those that have moved to its reports."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 
+from switchback.errors import UnavailableError
 from switchback.ledger.records import Totalled, TotalsReported
 from switchback.ledger.totals import Minutes, add_minutes
 from switchback.log.chain import Head, read_ledger, read_tail
 from switchback.log.reports import read_link
+from switchback.segments.pack import home_of
 from switchback.segments.store import SegmentStore
 
 
@@ -23,3 +25,20 @@ async def read_totals(store: SegmentStore, head: Head, since_us: int) -> AsyncIt
     while ref is not None and not 0 < (link := await read_link(store, ref)).at_us < since_us:
         yield link.totals
         ref = link.previous
+
+
+async def totals_in_reach(
+    store: SegmentStore, heads: Mapping[str, Head], since_us: int
+) -> AsyncIterator[tuple[str, Minutes]]:
+    """By shard. A home region that does not answer is left out, since it must hold up no other."""
+    silent = set[str]()
+    for shard, head in heads.items():
+        if (home := home_of(head.tail.pack) if head.tail else "") in silent:
+            continue
+        try:
+            async for minutes in read_totals(store, head, since_us):
+                yield shard, minutes
+        except UnavailableError:
+            if not home:
+                raise
+            silent.add(home)

@@ -22,7 +22,19 @@ _NAMED_NODES = 3
 
 Book = Literal["install", "marks"]
 Action = Literal[
-    "create", "edit", "halt", "suspend", "resume", "set_aside", "mark", "credentials", "retention", "restore"
+    "create",
+    "edit",
+    "halt",
+    "suspend",
+    "resume",
+    "set_aside",
+    "mark",
+    "credentials",
+    "retention",
+    "homes",
+    "restore",
+    "give_up",
+    "rollback",
 ]
 
 

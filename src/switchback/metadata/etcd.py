@@ -6,7 +6,8 @@ member only if it provably never left: once sent it may commit, and a second try
 compare for a write that happened. Reads are linearizable, and are simply asked again.
 
 So a write that goes to the wrong member costs its whole timeout. After a failure, writes therefore wait for a
-scout: reads sent to every member in quick turns, whose first answer shows who has a quorum.
+scout: reads sent to every member in quick turns, whose first answer shows who has a quorum. A write that
+went to a leader as it died is given up as soon as there is another.
 
 Each value has a checksum under another prefix, which every transaction writes and reads with it. If a copy
 cannot be believed by itself, the other members are asked for theirs at the same revision. And no answer
@@ -45,6 +46,11 @@ CONNECT_TIMEOUT_S = 0.5
 READ_ATTEMPT_S = 0.5
 """After this a read is also sent to the next member."""
 SCOUT_EVERY_S = 0.1
+_RETURN_AFTER_S = 30
+"""Calls that have turned from the nearest member try it again this often."""
+_HEAD_START_S = 0.01
+_PROMPT_S = 0.3
+"""A healthy write takes less, also between regions."""
 _SCOUT = msgspec.json.encode({"key": b"\0"})
 _TRANSACT = "/v3/kv/txn"
 
@@ -72,9 +78,10 @@ class EtcdMeta:
         self._layout = Layout(prefix)
         self._timeout = Timeout()
         self._witnesses = Witnesses(self.endpoints, self._read_checksums, self._voters)
-        self._current = 0
+        self._current = self._term = 0
         self._lost = False
         self._scouting: asyncio.Task[str] | None = None
+        self._returning: asyncio.Task[None] | None = None
         self._adding_checksums: asyncio.Task[None] | None = None
         self._confirming: set[asyncio.Task[None]] = set()
         self._watches: set[aiohttp.ClientResponse] = set()
@@ -130,13 +137,25 @@ class EtcdMeta:
             problem = "it is still catching up"
         return MemberHealth(problem, int(status["dbSize"]))
 
+    async def _problem(self, endpoint: str) -> str:
+        health, is_confirmed = await asyncio.gather(self.health(endpoint), self._leader_confirms(endpoint))
+        return health.problem or ("" if is_confirmed else "no leader confirms its vote")
+
+    async def _leader_confirms(self, endpoint: str) -> bool:
+        """A member that lost its seat in a cut names a leader for some seconds more."""
+        try:
+            await self._probe(endpoint)
+        except UnavailableError:
+            return False
+        return True
+
     async def problems(self, names: Sequence[str]) -> dict[str, str]:
         """Of each member, by name. `names` are the endpoints'. While seats move, etcd has others too."""
         named = dict(zip(names, self.endpoints, strict=False))
 
         async def of(members: Mapping[str, str]) -> dict[str, str]:
-            found = await asyncio.gather(*map(self.health, members.values()))
-            return {name: member.problem for name, member in zip(members, found, strict=True)}
+            found = await asyncio.gather(*map(self._problem, members.values()))
+            return dict(zip(members, found, strict=True))
 
         async def of_others() -> dict[str, str]:
             voters = await self._voters()
@@ -158,7 +177,9 @@ class EtcdMeta:
         return voters
 
     async def close(self) -> None:
-        for task in filter(None, (self._scouting, self._adding_checksums, *self._confirming)):
+        for task in filter(
+            None, (self._scouting, self._returning, self._adding_checksums, *self._confirming)
+        ):
             task.cancel()
         self._witnesses.close()
         self._timeout.close()
@@ -166,6 +187,8 @@ class EtcdMeta:
 
     async def _run(self, transaction: Transaction, also_confirm: Sequence[str] = ()) -> Outcome:
         bars = (REMOVED + self._server,) if self._server and transaction.writes else ()
+        if self._current and (self._returning is None or self._returning.done()):
+            self._returning = asyncio.create_task(self._return_to_nearest())
         try:
             member, reply, read = await self._witnessed(transaction, bars)
         except OutvotedError:
@@ -192,6 +215,7 @@ class EtcdMeta:
         else:
             member, answer = await self._ask_any(_TRANSACT, body)
         reply = decode_reply(answer)
+        self._term = reply.term
         read = transaction.read if reply.succeeded else transaction.read + bars
         changed = [*transaction.put, *transaction.delete][:1]  # One shows whether the commit was made.
         given = self._layout.checksums_in(reply.checksums)
@@ -200,7 +224,11 @@ class EtcdMeta:
         says_all, timeout_s = reply.succeeded or not changed, self._timeout.seconds(TIMEOUT_S)
         try:
             await self._witnesses.check(
-                self.endpoints[member], [*changed, *read], given if says_all else None, timeout_s
+                self.endpoints[member],
+                [*changed, *read],
+                given if says_all else None,
+                reply.revision,
+                timeout_s,
             )
         except OutvotedError as error:
             if error.by in self.endpoints:
@@ -289,24 +317,42 @@ class EtcdMeta:
 
     async def _scout(self) -> None:
         """Writers share one, or their connections would swamp a member that is only slow."""
+        if reasons := await asyncio.shield(self._start_scout()):
+            raise UnavailableError(f"no etcd member has a quorum: {reasons}")
+
+    def _start_scout(self) -> asyncio.Task[str]:
         if self._scouting is None or self._scouting.done():
             self._scouting = asyncio.create_task(self._find_quorum())
-        if reasons := await asyncio.shield(self._scouting):
-            raise UnavailableError(f"no etcd member has a quorum: {reasons}")
+        return self._scouting
 
     async def _find_quorum(self) -> str:
         """Returns why not, if it does not."""
         turns = [turn % len(self.endpoints) for turn in range(round(TIMEOUT_S / SCOUT_EVERY_S))]
         timeout_s = self._timeout.seconds(TIMEOUT_S)
-        ask = functools.partial(self._post, path="/v3/kv/range", body=_SCOUT, timeout_s=timeout_s)
         try:
-            asks = [functools.partial(ask, self.endpoints[member]) for member in turns]
+            asks = [functools.partial(self._probe, self.endpoints[member]) for member in turns]
             winner, _ = await first_answer(asks, SCOUT_EVERY_S, timeout_s)
         except UnavailableError as error:
             return str(error)
         self._turn_to(turns[winner])
         self._lost = False
         return ""
+
+    async def _probe(self, endpoint: str) -> None:
+        """A linearizable read needs the leader's answer, which no removed member or learner gets."""
+        await self._post(endpoint, "/v3/kv/range", _SCOUT, self._timeout.seconds(TIMEOUT_S))
+
+    async def _return_to_nearest(self) -> None:
+        """If it answers first, three times running. One with a slow disk can be quick by chance."""
+        await asyncio.sleep(_RETURN_AFTER_S)
+        with contextlib.suppress(UnavailableError):
+            await self._probe(self.endpoints[0])
+            for _ in range(3):
+                probes = [functools.partial(self._probe, self.endpoints[m]) for m in (0, self._current)]
+                if (await first_answer(probes, _HEAD_START_S, TIMEOUT_S))[0]:
+                    return
+                await asyncio.sleep(_PROMPT_S)
+            self._turn_to(0)
 
     async def _ask(self, member: int, path: str, body: bytes) -> bytes:
         return await self._attempt(member, path, body, self._timeout.seconds(TIMEOUT_S))
@@ -319,14 +365,36 @@ class EtcdMeta:
             raise
 
     async def _write_to(self, member: int, path: str, body: bytes) -> bytes:
+        """Timeouts grow to fit a slow member, so a slow write also starts the search for a quicker one."""
+        searching = asyncio.get_running_loop().call_later(READ_ATTEMPT_S, self._start_scout)
         try:
-            return await self._timeout.run(self._post(self.endpoints[member], path, body, None), TIMEOUT_S)
+            async with asyncio.timeout(None) as until_election:
+                watching = asyncio.create_task(self._end_at_election(member, self._term, until_election))
+                try:
+                    writing = self._post(self.endpoints[member], path, body, None)
+                    return await self._timeout.run(writing, TIMEOUT_S)
+                finally:
+                    watching.cancel()
+                    searching.cancel()
         except TimeoutError as error:
+            if until_election.expired():
+                raise UnavailableError("etcd has chosen a new leader") from error
             self._turn_from(member)
             raise UnavailableError(f"etcd at {self.endpoints[member]} did not answer in time") from error
         except UnavailableError:
             self._turn_from(member)
             raise
+
+    async def _end_at_election(self, member: int, term: int, limit: asyncio.Timeout) -> None:
+        """A member holds writes while it knows no leader, and those get a moment to commit."""
+        await asyncio.sleep(_PROMPT_S)
+        with contextlib.suppress(UnavailableError):
+            while term:
+                status = await self.status(self.endpoints[member])
+                if "leader" in status and int(status["raftTerm"]) > term:
+                    self._term = int(status["raftTerm"])
+                    return limit.reschedule(asyncio.get_running_loop().time() + SCOUT_EVERY_S)
+                await asyncio.sleep(SCOUT_EVERY_S)
 
     async def _send_once(self, path: str, body: bytes) -> tuple[int, bytes]:
         """Returns the member that answered, too."""

@@ -21,6 +21,7 @@ _Json = dict[str, Any]
 
 class _Header(msgspec.Struct):
     revision: int = 0
+    raft_term: int = 0
 
 
 class _Answer(msgspec.Struct):
@@ -44,6 +45,8 @@ class Reply(NamedTuple):
     revision: int
     pages: list[Page]
     """For a transaction: a page of checksums for each key that was read, and then one of values for each."""
+    term: int
+    """It grows with each election."""
 
     @property
     def checksums(self) -> list[Page]:
@@ -61,7 +64,7 @@ def decode_reply(data: bytes) -> Reply:
         raise UnavailableError(f"etcd's answer is malformed: {error}") from error
     parts = [each.response_txn for each in answer.responses if each.response_txn] or [answer]
     pages = [each.response_range for part in parts for each in part.responses if each.response_range]
-    return Reply(parts[-1].succeeded, answer.header.revision, pages)
+    return Reply(parts[-1].succeeded, answer.header.revision, pages, answer.header.raft_term)
 
 
 class Layout:

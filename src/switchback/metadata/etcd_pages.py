@@ -11,7 +11,7 @@ import msgspec
 
 from switchback.errors import UnavailableError
 
-FIRST_PAGE_KEYS = 16
+FIRST_PAGE_KEYS = 48
 PAGE_BYTES = 2 << 20
 
 

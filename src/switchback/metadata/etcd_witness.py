@@ -5,6 +5,7 @@ commit that the others made, or make one that they refused. Its entries are then
 
 After each answer, another member therefore reads the same keys' checksums and their revisions. If those are
 not as answered, somebody may have written since. The first member must then have the same at that revision.
+That revision must be no older than the answer's, or else only the first member has made the commit.
 """
 
 import asyncio
@@ -40,13 +41,17 @@ class Witnesses:
         self._calls: set[asyncio.Future[tuple[int, Checksums]]] = set()
         self._listing: asyncio.Task[None] | None = None
 
-    async def check(self, giver: str, keys: Sequence[str], given: Checksums | None, timeout_s: float) -> None:
+    async def check(
+        self, giver: str, keys: Sequence[str], given: Checksums | None, given_at: int, timeout_s: float
+    ) -> None:
         """Raise UnavailableError unless another member agrees. `given` is None if the answer did not say."""
         unlike = []
 
         async def ask(url: str) -> None:
             revision, theirs = await self._read_to_the_end(url, keys, 0)
-            if theirs != given and theirs != await self._as_of(giver, keys, revision):
+            if theirs != given and (
+                revision < given_at or theirs != await self._as_of(giver, keys, revision)
+            ):
                 unlike.append(url)
                 raise OutvotedError(giver, url)
 

@@ -3,7 +3,8 @@
 
 static PyObject *appender_new(PyTypeObject *type, PyObject *args, PyObject *Py_UNUSED(keywords)) {
     Appender *self = (Appender *)PyType_GenericAlloc(type, 0);
-    if (self && !PyArg_ParseTuple(args, "w*", &self->memory)) {
+    long long owner = 0;
+    if (self && !PyArg_ParseTuple(args, "w*|L", &self->memory, &owner)) {
         Py_CLEAR(self);
     }
     if (self && (uintptr_t)self->memory.buf % sizeof(Word)) {
@@ -12,6 +13,8 @@ static PyObject *appender_new(PyTypeObject *type, PyObject *args, PyObject *Py_U
     }
     if (self) {
         self->stop_bytes = self->memory.len;
+        self->owner = owner;
+        self->written_bytes = owner ? WORD_BYTES : 0;
     }
     return (PyObject *)self;
 }
@@ -60,6 +63,11 @@ static PyObject *appender_written(Appender *self, void *Py_UNUSED(closure)) {
     return PyLong_FromSsize_t(self->written_bytes);
 }
 
+static PyObject *appender_writes(Appender *self, void *Py_UNUSED(closure)) {
+    return PyLong_FromSsize_t(self->writes);
+}
+
+LOCK_2(appender_writes, Appender, void)
 LOCK_2(appender_write, Appender, PyObject)
 LOCK_2(appender_begin_check, Appender, PyObject)
 LOCK_2(appender_stop_at, Appender, PyObject)
@@ -75,6 +83,7 @@ static PyMethodDef appender_methods[] = {
 };
 
 static PyGetSetDef appender_getset[] = {
+    {.name = "writes", .get = (getter)LOCKED(appender_writes)},
     {.name = "written_bytes", .get = (getter)LOCKED(appender_written)},
     {0},
 };
@@ -119,4 +128,14 @@ PyObject *extend_check(PyObject *Py_UNUSED(module), PyObject *args) {
     }
     PyBuffer_Release(&words);
     return PyLong_FromUnsignedLongLong(check);
+}
+
+PyObject *slot_checksum(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer entries;
+    if (!PyArg_ParseTuple(args, "y*", &entries)) {
+        return NULL;
+    }
+    uint64_t hash = hash_on(0, entries.buf, entries.len);
+    PyBuffer_Release(&entries);
+    return PyLong_FromLongLong(checksum_bits(hash) >> 32);
 }

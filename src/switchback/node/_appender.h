@@ -34,6 +34,9 @@ typedef struct {
     Py_ssize_t stop_bytes; /* Never beyond the memory. */
     volatile uint64_t *check; /* In the memory, or NULL. */
     uint64_t checked;         /* Its value. */
+    Py_ssize_t writes;
+    int64_t owner; /* Not 0 if the memory is a client's slot, whose first word is its state: see spool/slots.py. */
+    uint64_t hash; /* Of a slot's words. */
 } Appender;
 
 /* A check word has a length in bytes above a checksum of 32 bits. This extends it by one word.
@@ -43,9 +46,31 @@ static inline uint64_t extended(uint64_t check, uint64_t word) {
     return ((check >> 32) + WORD_BYTES) << 32 | (uint32_t)(((uint32_t)check + folded) * 0x9E3779B1u);
 }
 
-/* The check word is stored last, so a row that it covers is whole, whenever a kill came. */
+#define SLOT_BUSY ((int64_t)1 << 12)
+
+static inline uint64_t hash_on(uint64_t hash, const void *data, Py_ssize_t size_bytes) {
+    for (Py_ssize_t at = 0; at + WORD_BYTES <= size_bytes; at += WORD_BYTES) {
+        uint64_t word;
+        memcpy(&word, (const char *)data + at, sizeof word);
+        hash = ((hash << 32 | hash >> 32) ^ word) * 0x9E3779B97F4A7C15u;
+    }
+    return hash;
+}
+
+static inline int64_t checksum_bits(uint64_t hash) { return (int64_t)(hash >> 33 << 32); }
+
+static inline bool swap_state(Appender *self, int64_t expected, int64_t next) {
+    return __atomic_compare_exchange_n((int64_t *)self->memory.buf, &expected, next, false, __ATOMIC_SEQ_CST,
+                                       __ATOMIC_SEQ_CST);
+}
+
+/* A page's check word, or a slot's state, is stored last. So a row that it covers is whole, whenever a kill came. */
 static inline bool append(Appender *self, const void *data, Py_ssize_t size_bytes) {
     if (!self->memory.obj || size_bytes > self->stop_bytes - self->written_bytes) {
+        return false;
+    }
+    int64_t unchecked = self->owner + self->written_bytes / WORD_BYTES - 1, state = unchecked + checksum_bits(self->hash);
+    if (self->owner && !swap_state(self, state, state | SLOT_BUSY)) {
         return false;
     }
     volatile int64_t *to = (int64_t *)((char *)self->memory.buf + self->written_bytes);
@@ -59,7 +84,16 @@ static inline bool append(Appender *self, const void *data, Py_ssize_t size_byte
     if (self->check) {
         *self->check = self->checked = checked;
     }
+    if (self->owner) {
+        uint64_t hash = hash_on(self->hash, data, size_bytes);
+        if (!swap_state(self, state | SLOT_BUSY, unchecked + size_bytes / WORD_BYTES + checksum_bits(hash))) {
+            __atomic_fetch_and((int64_t *)self->memory.buf, ~SLOT_BUSY, __ATOMIC_SEQ_CST);
+            return false;
+        }
+        self->hash = hash;
+    }
     self->written_bytes += size_bytes;
+    self->writes++;
     return true;
 }
 
@@ -73,3 +107,4 @@ static inline void free_object(PyObject *self) {
 extern PyType_Spec appender_spec;
 PyObject *compare_and_swap(PyObject *module, PyObject *args);
 PyObject *extend_check(PyObject *module, PyObject *args);
+PyObject *slot_checksum(PyObject *module, PyObject *args);

@@ -1,5 +1,5 @@
 /* What a process does that Python cannot watch: a fatal signal, its exit status, and C's exit.
- * Also the one question about a file system that Python cannot ask.
+ * Also what mapped files need and Python lacks.
  * _process.pyi documents the calls, and exits.py says how they fit together.
  */
 #include "../_stable_abi.h"
@@ -9,6 +9,7 @@
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <unistd.h>
 #ifdef __linux__
 #include <sys/vfs.h>
@@ -388,7 +389,76 @@ static PyObject *copies_on_write(PyObject *Py_UNUSED(module), PyObject *args) {
 #endif
 }
 
+/* A handler may be walking this list at any time, so an entry is reused but never freed. */
+static struct guarded {
+    char *volatile start; /* NULL while the entry is unused. */
+    Py_buffer memory;
+    struct guarded *next;
+} *guarded_files;
+static struct sigaction earlier_bus_action;
+
+static void on_bus_error(int number, siginfo_t *fault, void *context) {
+    struct guarded *each = __atomic_load_n(&guarded_files, __ATOMIC_SEQ_CST);
+    for (; each && fault->si_code == BUS_ADRERR; each = each->next) {
+        char *start = each->start;
+        size_t size_bytes = (size_t)each->memory.len;
+        if (start && (uintptr_t)fault->si_addr - (uintptr_t)start < size_bytes &&
+            mmap(start, size_bytes, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == start) {
+            return;
+        }
+    }
+    if (earlier_bus_action.sa_handler == SIG_DFL || earlier_bus_action.sa_handler == SIG_IGN) {
+        sigaction(number, &earlier_bus_action, NULL);
+        raise(number);
+    } else if (earlier_bus_action.sa_flags & SA_SIGINFO) {
+        earlier_bus_action.sa_sigaction(number, fault, context);
+    } else {
+        earlier_bus_action.sa_handler(number);
+    }
+}
+
+static void stop_guarding(PyObject *capsule) {
+    struct guarded *entry = PyCapsule_GetPointer(capsule, NULL);
+    entry->start = NULL;
+    PyBuffer_Release(&entry->memory);
+}
+
+static struct guarded *unused_entry(void) {
+    struct guarded *entry = guarded_files;
+    while (entry && entry->memory.obj) {
+        entry = entry->next;
+    }
+    if (!entry && (entry = calloc(1, sizeof *entry))) {
+        if (!(entry->next = guarded_files)) {
+            struct sigaction action = {.sa_sigaction = on_bus_error, .sa_flags = SA_SIGINFO | SA_ONSTACK};
+            sigaction(SIGBUS, &action, &earlier_bus_action);
+        }
+        __atomic_store_n(&guarded_files, entry, __ATOMIC_SEQ_CST);
+    }
+    return entry;
+}
+
+static PyObject *survive_truncation(PyObject *module, PyObject *args) {
+    Py_buffer memory;
+    struct guarded *entry;
+    if (!PyArg_ParseTuple(args, "w*", &memory)) {
+        return NULL;
+    }
+    Py_BEGIN_CRITICAL_SECTION(module);
+    if ((entry = unused_entry())) {
+        entry->memory = memory;
+        entry->start = memory.buf;
+    }
+    Py_END_CRITICAL_SECTION();
+    if (!entry) {
+        PyBuffer_Release(&memory);
+        return PyErr_NoMemory();
+    }
+    return PyCapsule_New(entry, NULL, stop_guarding);
+}
+
 static PyMethodDef methods[] = {
+    {"survive_truncation", survive_truncation, METH_VARARGS, NULL},
     {"clear_at_end", clear_at_end, METH_VARARGS, NULL},
     {"end", end_in_order, METH_VARARGS, NULL},
     {"copies_on_write", copies_on_write, METH_VARARGS, NULL},

@@ -1,3 +1,4 @@
+import mmap
 from collections.abc import Callable
 
 def watch(
@@ -57,3 +58,9 @@ def end(in_order: bool, /) -> None:
 
 def copies_on_write(descriptor: int, /) -> bool:
     """Whether the file is on Btrfs, ZFS or bcachefs, where a write over old data needs new space."""
+
+def survive_truncation(memory: mmap.mmap, /) -> object:
+    """While the result is kept, a page that the file has lost turns all of `memory` into private zeros.
+
+    Any other SIGBUS goes on to the handler that came before, or kills the process.
+    """

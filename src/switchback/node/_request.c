@@ -672,6 +672,7 @@ PyMODINIT_FUNC PyInit__request(void) {
         {"call_after_fork", call_after_fork, METH_O, NULL},
         {"compare_and_swap", compare_and_swap, METH_VARARGS, NULL},
         {"extend_check", extend_check, METH_VARARGS, NULL},
+        {"slot_checksum", slot_checksum, METH_VARARGS, NULL},
         {"long_requests_in", LOCKED(long_requests_in), METH_VARARGS, NULL},
         {"take_word", LOCKED(take_word), METH_O, NULL},
         {0},

@@ -11,8 +11,11 @@ _Clock: TypeAlias = int | Callable[[], int]
 def call_after_fork(callback: Callable[[], None], /) -> None:
     """In a forked child, the first `begin` or `record` calls this first, whoever forked."""
 
-def compare_and_swap(memory: mmap.mmap, at_bytes: int, expected: int, new: int, /) -> bool:
+def compare_and_swap(memory: mmap.mmap | memoryview, at_bytes: int, expected: int, new: int, /) -> bool:
     """Replace an aligned word if it is `expected`, as one step for every process that shares the memory."""
+
+def slot_checksum(entries: bytes | memoryview, /) -> int:
+    """The upper half of the state of a relay's slot that has these entries."""
 
 def long_requests_in(rows: bytes | bytearray, width: int, /) -> tuple[int, int] | None:
     """Of the long ones among rows of `width` words: the earliest start and longest duration, in µs."""
@@ -27,7 +30,11 @@ def take_word(word: array[int], /) -> int:
 class Appender:
     """Appends to `memory`, which cannot be closed until this is sealed or gone."""
 
-    def __new__(cls, memory: mmap.mmap, /) -> Appender: ...
+    def __new__(cls, memory: mmap.mmap | memoryview, owner: int = 0, /) -> Appender:
+        """With an `owner`, the memory is a relay's slot that it has just claimed, and each write commits."""
+
+    @property
+    def writes(self) -> int: ...
     @property
     def written_bytes(self) -> int: ...
     def write(self, words: bytes, /) -> None:
@@ -75,7 +82,7 @@ class Request:
     """One request, under the stamps that held when it began."""
 
     def arm(self, experiment: str) -> str:
-        """`"treatment"` only if that was confirmed when the request began, and `"control"` otherwise.
+        """`"treatment"` or a candidate's name if that was confirmed as it began, or else `"control"`.
 
         A request that has ended also answers `"control"` once the experiment has stopped on this node.
         """

@@ -59,10 +59,10 @@ class Child:
         self._unanswered: deque[list[int]] = deque()
         """The earliest and the latest cut that can hold some rows, and how many they are."""
 
-    def disown(self, heir: Callable[[], RowSink]) -> None:
-        """In this child's own child: send the rows of inherited requests to `heir`."""
+    def disown(self, new_sink: Callable[[], RowSink]) -> None:
+        """In this child's own child: send the rows of inherited requests to `new_sink`."""
         self._seat = None
-        self._lock, self.left, self._own_recorder = unpatched.RLock(), True, heir
+        self._lock, self.left, self._own_recorder = unpatched.RLock(), True, new_sink
 
     @property
     def is_used(self) -> bool:

@@ -11,17 +11,19 @@ rested on, and is sent in one of two ways:
 
 Over a slow link even a good clock is known only roughly. Measurements that might then have finished outside
 the kept window in which they are dated go in a batch of their own, with its clock in doubt.
+
+Each experiment is judged by the edges of its own blocks, so that one with short blocks costs no other a row.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import msgspec
 
 from switchback.clock import DRIFT_PPM, SECOND_US, SLEW_PPM, Fix, Interval, drift_us, observe
 from switchback.node.stamper import to_next_edge_us
-from switchback.spans import Span
+from switchback.spans import Spans, union
 from switchback.wire.batch import Batch
-from switchback.wire.limits import MAX_GUARD_US, guard_us_of
+from switchback.wire.limits import MAX_EXPERIMENTS, MAX_GUARD_US, guard_us_of
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.rounding import Use
 from switchback.wire.stamp import Status
@@ -37,6 +39,7 @@ STEADY_AFTER_US = 4 * SECOND_US
 """A clock that has kept time for this long is no longer taken to be slewing."""
 SET_BACK_US = 100_000
 """A server that puts the time back by more may have been paused, and takes a few seconds to find out."""
+EVERY_EXPERIMENT = ""
 
 
 class Dating(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -46,6 +49,18 @@ class Dating(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Until when it may arrive unchecked. 0 if it is too near an edge for that."""
     margin_us: int = 0
     """How far its times can be off before an included measurement could be another block's."""
+    each: tuple[tuple[str, int, int], ...] = ()
+    """With several experiments, the name, deadline and margin of each. Those above are the least."""
+
+    def parted(self, fails: Callable[["Dating"], bool]) -> tuple[tuple[str, ...], "Dating | None"]:
+        """The experiments that fail a test, and the dating of the rest. With no rest, none is named."""
+        if not fails(self):
+            return (), self
+        failed = tuple(
+            name for name, until_us, margin_us in self.each if fails(Dating(self.fix, until_us, margin_us))
+        )
+        rest = _joined(self.fix, [terms for terms in self.each if terms[0] not in failed])
+        return (failed, rest) if rest and len(failed) <= MAX_EXPERIMENTS else ((), None)
 
     def contradicted_by(self, later: Fix) -> bool:
         """After a long wait the allowed drift could hide a freeze, so it excuses only the margin."""
@@ -54,7 +69,11 @@ class Dating(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 def dating_of(
-    batch: Batch, fix: Fix, grants: Iterable[ExperimentGrant], uses: Sequence[Use] = ()
+    batch: Batch,
+    fix: Fix,
+    grants: Iterable[ExperimentGrant],
+    uses: Sequence[Use] = (),
+    vague_for: Collection[str] = (),
 ) -> Dating | None:
     """None if it confirms no stamp and vouches for no cache, so that it cannot sway an estimate."""
     by_name = {grant.name: grant for grant in grants}
@@ -67,40 +86,45 @@ def dating_of(
     if batch.cache:
         claims += [(vouch.experiment, vouch.from_us, vouch.to_us) for vouch in batch.cache.vouches]
     latest_us = max((group.last_us for group in batch.groups), default=0)
-    deadlines_us = [
-        min(
-            _inside_until_us(by_name.get(name), first_us, last_us, fix),
-            max(last_us, latest_us) + ARRIVES_WITHIN_US,
-        )
-        for name, first_us, last_us in claims
-    ]
-    margins_us = [
-        _margin_us(by_name.get(name), uses, first_us, last_us) for name, first_us, last_us in claims
-    ]
-    return Dating(fix, min(deadlines_us), min(margins_us)) if claims else None
+    each: dict[str, tuple[str, int, int]] = {}
+    for name, first_us, last_us in claims:
+        grant, deadline_us, margin_us = by_name.get(name), 0, -1  # Every later fix contradicts that.
+        if name not in vague_for and EVERY_EXPERIMENT not in vague_for:
+            arrives_us = max(last_us, latest_us) + ARRIVES_WITHIN_US
+            deadline_us = min(_inside_until_us(grant, first_us, last_us, fix), arrives_us)
+            margin_us = _margin_us(grant, uses, first_us, last_us)
+        if known := each.get(name):
+            deadline_us, margin_us = min(deadline_us, known[1]), min(margin_us, known[2])
+        each[name] = name, deadline_us, margin_us
+    return _joined(fix, list(each.values()))
 
 
-def in_doubt(fix: Fix) -> Dating:
-    """Every later fix contradicts it."""
-    return Dating(fix, 0, -1)
+def _joined(fix: Fix, each: Sequence[tuple[str, int, int]]) -> Dating | None:
+    if not each:
+        return None
+    _, deadlines_us, margins_us = zip(*each, strict=True)
+    return Dating(fix, min(deadlines_us), min(margins_us), tuple(each) if each[1:] else ())
 
 
-def vague_spans_us(fix: Fix, uses: Iterable[Use] | None, from_us: int, to_us: int) -> Iterator[Span]:
-    """The ends of kept windows that `fix` cannot tell from what lies outside, near that span of time.
+def vague_spans_us(fix: Fix, uses: Iterable[Use] | None, from_us: int, to_us: int) -> dict[str, Spans]:
+    """By experiment, the ends of kept windows that `fix` cannot tell from what lies outside, near that time.
 
     With no `uses`, the windows are unknown.
     """
     error_us = (fix.then.high_us - fix.then.low_us) // 2
     if uses is None and error_us > VAGUE_US:
-        yield from_us, to_us + 1
+        return {EVERY_EXPERIMENT: ((from_us, to_us + 1),)}
+    found: dict[str, list[tuple[int, int]]] = {}
     for use in uses or ():
         block_us, guard_us = use.block_us, guard_us_of(use.block_us)
         if error_us > min(VAGUE_US, guard_us + TOLERANCE_US):
             first_us = max(use.from_us, from_us - (from_us - use.from_us) % block_us)
             for start_us in range(first_us, min(use.to_us, to_us + 1), block_us):
                 kept_us, until_us = start_us + use.washout_us, start_us + block_us - guard_us
-                yield kept_us, min(kept_us + error_us, until_us)
-                yield max(until_us - error_us, kept_us), until_us
+                its = found.setdefault(use.experiment, [])
+                its.append((kept_us, min(kept_us + error_us, until_us)))
+                its.append((max(until_us - error_us, kept_us), until_us))
+    return {name: union(its) for name, its in found.items()}
 
 
 def is_exact(trip_us: int, fix: Fix) -> bool:
@@ -115,7 +139,8 @@ def _margin_us(grant: ExperimentGrant | None, uses: Sequence[Use], first_us: int
     left_us = to_next_edge_us(grant, first_us)
     from_start_us, to_end_us = grant.block_us - left_us, first_us + left_us - last_us
     guard_us = guard_us_of(grant.block_us)
-    washout_us = min((use.washout_us for use in uses if use.from_us <= first_us < use.to_us), default=0)
+    own = (use for use in uses if use.experiment in (grant.name, EVERY_EXPERIMENT))
+    washout_us = min((use.washout_us for use in own if use.from_us <= first_us < use.to_us), default=0)
     return min(max(from_start_us, TOLERANCE_US, min(washout_us, guard_us)), max(to_end_us, guard_us))
 
 

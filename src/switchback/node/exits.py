@@ -46,7 +46,9 @@ LINGER_S = 2.0
 POLL_S = 0.01
 _LOCKING_MODULES = (
     "switchback.node.spool.recorder",
+    "switchback.node.relayed.rows",
     "switchback.node.child",
+    "switchback.node.open_requests",
     "switchback.node.process",
     "logging",
 )

@@ -5,12 +5,11 @@ sends no tokens also vouches for its arms, since the nodes that it serves cannot
 """
 
 from collections.abc import Callable, Mapping
+from typing import Protocol
 
 from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Fix
-from switchback.node.asks import Asks
-from switchback.node.flipper import Flipper
 from switchback.node.spool.records import Origin
 from switchback.node.stamper import Choice, GrantState, Settings, is_over
 from switchback.node.vouching import Vouching
@@ -24,10 +23,21 @@ LONGEST_EXIT_US = 12 * SECOND_US
 """While its stream closes, a process's other threads may serve on under the settings that it had."""
 
 
+class Callback(Protocol):
+    """A `Flipper`, or those of all a relay's clients."""
+
+    @property
+    def failure(self) -> str: ...
+
+    def pending_controls(self) -> dict[str, Choice]: ...
+
+    def correct_control(self, name: str, settings: Settings) -> None: ...
+
+
 class FlipReports:
     def __init__(
         self,
-        flipper: Flipper | None,
+        flipper: Callback | None,
         origin: Origin,
         in_children: Callable[[], Mapping[str, Choice]],
         sends_tokens: Callable[[], bool],
@@ -42,7 +52,6 @@ class FlipReports:
         self._flipper = flipper
         self.is_cache = origin.role == "cache"
         self._origin = origin
-        self._asks = Asks()
         self.vouching = Vouching()
         self._granted: tuple[ExperimentGrant, ...] = ()
         """As the servers gave them, since only their halts are final."""
@@ -129,12 +138,3 @@ class FlipReports:
             Duty(name, tuple(sorted(key[:MAX_LABEL_CHARACTERS] for key in keys if key)[:MAX_GROUPS]), True)
             for name, keys in sorted(controls.items())[:MAX_GROUPS]
         )
-
-    def applies(self, now_us: int) -> tuple[str, ...] | None:
-        """The callback applies every experiment, but for one whose treatment has always failed."""
-        assert self._flipper
-        flipper, granted = self._flipper, [grant.name for grant in self._granted]
-        self._asks.names.update(granted)
-        self._asks.names -= {name for name, ever in flipper.treated.items() if not ever}
-        flipper.treated = {name: ever for name, ever in flipper.treated.items() if name in granted}
-        return self._asks.so_far(granted, now_us)

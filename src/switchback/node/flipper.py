@@ -69,7 +69,7 @@ class Flipper:
         self, apply: Apply, grant_state: Callable[[], GrantState], on_change: Callable[[], None], clock: Clock
     ) -> None:
         """`on_change` is called when what is due changes, and before and after each call of `apply`."""
-        self.treated: dict[str, bool] = {}
+        self._treated: dict[str, bool] = {}
         """For each experiment whose treatment it has tried, whether that has ever succeeded."""
         self._apply = apply
         self._grant_state = grant_state
@@ -97,6 +97,11 @@ class Flipper:
     def pending_once_called(self) -> dict[str, Choice]:
         """The same for a child that the callback forks, which has the settings of that call."""
         return {name: flip.control for name, flip in self._flips.items() if flip.called != flip.control}
+
+    def applies(self, granted: list[str]) -> set[str]:
+        """The callback applies every experiment, but for one whose treatment has always failed."""
+        self._treated = {name: ever for name, ever in self._treated.items() if name in granted}
+        return {name for name in granted if self._treated.get(name, True)}
 
     def inherit(self, pending_controls: Mapping[str, Choice]) -> None:
         """For a process that has its settings from a parent, or from an earlier stream."""
@@ -203,15 +208,15 @@ class Flipper:
         flip.called = choice
         self._on_change()
         try:
-            await self._apply(name, choice.arm.label, choice.settings)
+            await self._apply(name, choice.name, choice.settings)
         except Exception as error:
             if flip.phase is not Phase.FAILED:
-                _log.exception("on_flip failed for %s (%s), and will be retried", name, choice.arm.label)
+                _log.exception("on_flip failed for %s (%s), and will be retried", name, choice.name)
             flip.phase, flip.failure = Phase.FAILED, str(error) or "It failed."
             flip.backoff_us = min(max(2 * flip.backoff_us, FIRST_RETRY_US), MAX_RETRY_US)
             flip.retry_us = self._clock.monotonic_us() + flip.backoff_us
         else:
             self._flips[name] = flip = _Flip(flip.control, choice, Phase.APPLIED)
-        if choice.arm is Arm.TREATMENT:
-            self.treated[name] = self.treated.get(name, False) or flip.holds(choice)
+        if choice.arm is not Arm.CONTROL:
+            self._treated[name] = self._treated.get(name, False) or flip.holds(choice)
         self._on_change()

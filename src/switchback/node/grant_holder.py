@@ -1,14 +1,21 @@
 """What the SDK's stream and the agent's share: a spool, its link, and the grant and fleet time it brings."""
 
 import asyncio
+import logging
+from weakref import WeakSet
 
 from switchback.clock import Clock, Fix, Interval
+from switchback.node.after_cut import UNHEARD_US, kept_through_cut
 from switchback.node.halt_file import halted
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.link import Link
+from switchback.node.own_watch import OwnWatch
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import GrantState, begun_us, is_over
+from switchback.wire.batch import Rows
 from switchback.wire.messages import Grant
+
+_log = logging.getLogger("switchback")
 
 
 class GrantHolder:
@@ -21,6 +28,38 @@ class GrantHolder:
         self._clock = link_config.clock
         self._passed_us = 0
         """Blocks that end by then had ended here before the time was put back."""
+        self._own_watch: OwnWatch | None = None
+        self._watched: WeakSet[GrantHolder] = WeakSet()
+        """The streams that share that watch."""
+        self._awaited = -1, 0
+        """A batch that had no answer at the last cut, and when it was cut."""
+
+    def protect_itself(self, together_with: "GrantHolder | None" = None) -> None:
+        """Only for a stream that applies treatment, or one that measures for such a stream."""
+        if together_with:
+            self._own_watch, self._watched = together_with._own_watch, together_with._watched
+        else:
+            self._own_watch = OwnWatch()
+        self._watched.add(self)
+        self.spool.on_rows = self._watch_rows
+
+    def _watch_rows(self, groups: list[Rows]) -> None:
+        spool, now_us = self.spool, self._clock.monotonic_us()
+        if not spool.unanswered_seq <= self._awaited[0] < spool.progress.next_seq:
+            self._awaited = spool.progress.next_seq, now_us
+        if self.link.connected and now_us - self._awaited[1] < UNHEARD_US:
+            return
+        if self._own_watch and (now := self.now()):
+            for own in self._own_watch.judge(self.grant_state.experiments, groups, now.low_us):
+                _log.warning(
+                    "No server answers, and %s is bad. So %s runs control.", own.metric, own.experiment
+                )
+                spool.progress.suspensions += (own,)
+                asyncio.get_running_loop().call_soon(self._follow_own_watch)
+
+    def _follow_own_watch(self) -> None:
+        for stream in list(self._watched):
+            stream._learn_grant()
 
     @property
     def clock(self) -> Clock:
@@ -64,10 +103,15 @@ class GrantHolder:
         self._learn_grant()
 
     def on_ack(self, next_seq: int) -> None:
-        pass
+        watch, is_all = self._own_watch, next_seq == self.spool.progress.next_seq
+        if watch and is_all and watch.note_heard(self._clock.monotonic_us()):
+            self._follow_own_watch()
 
     def _learn_grant(self) -> None:
         granted = self.link.grant.experiments if self.link.grant else ()
+        if now := self.now():
+            granted = kept_through_cut(granted, self.grant_state.experiments, now.low_us)
+        granted = self._own_watch.applied_to(granted) if self._own_watch else granted
         experiments = halted(granted) if self.halted_here else granted
         self._learn(self.grant_state._replace(experiments=experiments, granted_us=self.link.granted_us))
 

@@ -5,7 +5,10 @@ from collections.abc import Callable
 
 from switchback.clock import SECOND_US, Clock, drift_us
 from switchback.node.link.state import LinkState
-from switchback.timing import next_turn_us
+from switchback.timing import COMMIT_TICK_US, next_turn_us
+
+_AFTER_HALT_US = SECOND_US + COMMIT_TICK_US
+"""`halt` waits for each receipt. That is sent once the doors have had time to tell every node."""
 
 
 class Pacer:
@@ -17,7 +20,8 @@ class Pacer:
         self._tick = tick
         self._phase = link.random.random()
         self._timer: asyncio.TimerHandle | None = None
-        self._last_us = self._due_us = 0
+        self._last_us = self._due_us = self._extra_us = 0
+        self._halted: set[str] = set()
         self._stream = link.spool.origin.stream
 
     def start(self) -> None:
@@ -31,7 +35,12 @@ class Pacer:
     def review(self) -> None:
         """Call this after each fix or grant. A block that the grant no longer lists is still reported."""
         if self._timer:
-            now_us = self._now_us()
+            now_us, grant = self._now_us(), self._link.grant
+            halted = {each.name for each in grant.experiments if each.halted} if grant else set()
+            if self._link.fix:
+                if halted - self._halted:
+                    self._extra_us = next_turn_us(now_us + _AFTER_HALT_US, self._phase, SECOND_US)
+                self._halted = halted
             self._due_us = min(self._due_us, self._next_us(max(now_us, self._last_us)))
             if self._link.on_roster and self._stream != self._link.spool.origin.stream:
                 # A clone goes on as a new stream, which owes a report for every block since it was cloned.
@@ -43,7 +52,8 @@ class Pacer:
         return self._link.fix.at(now_us).low_us if self._link.fix else now_us
 
     def _next_us(self, now_us: int) -> int:
-        return next_turn_us(now_us, self._phase, self._link.interval_us)
+        turn_us = next_turn_us(now_us, self._phase, self._link.interval_us)
+        return self._extra_us if now_us < self._extra_us < turn_us else turn_us
 
     def _plan_from(self, now_us: int) -> None:
         self._last_us = now_us

@@ -1,14 +1,14 @@
-"""A stream's service to its process's forked children, which run under its grant and write to its slots.
+"""A stream's service to other processes, which run under its grant and write to its slots.
 
 A child that lives for one job would be gone before a stream of its own had a grant. So the parent posts what
 it knows in shared memory, and cuts the children's rows with its own. Its watermark then covers them: a row
-that was committed before a cut began is in that cut.
+that was committed before a cut began is in that cut. A relay does the same for its clients.
 """
 
 import asyncio
 import contextlib
 import mmap
-import struct
+from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable
 from zlib import crc32
@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Clock, Fix
 from switchback.node.child_roster import ROSTER_BYTES, ROSTER_NAME, ChildRoster
+from switchback.node.shared_memory import Word, framed, unframed
 from switchback.node.spool.backlog import Entry
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.page import Table
@@ -26,6 +27,7 @@ from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, GrantState
 from switchback.wire.batch import Death, Dropped
 from switchback.wire.messages import ExperimentGrant
+from switchback.wire.node_report import Names
 
 BEAT_US = 200_000
 TRUSTED_US = 750_000
@@ -33,7 +35,6 @@ TRUSTED_US = 750_000
 BOARD_BYTES = 4 << 20
 """Address space only, until it is written."""
 
-_HEAD = struct.Struct("II")
 _HEAD_AT = 64
 _decoder = msgspec.msgpack.Decoder(tuple[tuple[ExperimentGrant, ...], int, Fix | None, None, int])
 _LOSSES_AT = 3 << 20
@@ -42,31 +43,18 @@ _ASKED_AT = BOARD_BYTES - (256 << 10)
 _losses_decoder = msgspec.msgpack.Decoder(dict[int, tuple[int, int]])
 
 
-class _Word:
-    """One aligned word of a board, which is read and written whole."""
-
-    def __init__(self, index: int) -> None:
-        self._index = index
-
-    def __get__(self, board: "Board", _: object) -> int:
-        return board.words[self._index]
-
-    def __set__(self, board: "Board", value: int) -> None:
-        board.words[self._index] = value
-
-
 class Board:
     """Memory that a parent shares with its children. It is in no file, so no disk confirms an arm."""
 
-    trusted_until_us = _Word(0)
-    next_cut = _Word(1)
+    trusted_until_us = Word(0)
+    next_cut = Word(1)
     """A row that is committed when this is read is in that cut or an earlier one."""
-    answered_cut = _Word(2)
-    awaited_cut = _Word(3)
+    answered_cut = Word(2)
+    awaited_cut = Word(3)
     """Set by a child that is flushing."""
-    is_measuring = _Word(4)
+    is_measuring = Word(4)
     """Set once the parent or a child has recorded something. Children then count their requests."""
-    has_uncounted = _Word(5)
+    has_uncounted = Word(5)
     """Set by a child that has recorded a request which it did not count."""
 
     def __init__(self, roster: ChildRoster) -> None:
@@ -104,70 +92,146 @@ class Board:
         return bool(self._memory[_asked_at(experiment)])
 
     def _write(self, at: int, end: int, body: bytes) -> None:
-        data = _HEAD.pack(len(body), crc32(body, 1)) + body
-        if at + len(data) > end:
-            data = bytes(_HEAD.size)
+        if at + len(data := framed(body)) > end:
+            data = framed(b"")
         self._memory[at : at + len(data)] = data
 
     def _read(self, at: int) -> bytes | None:
-        size_bytes, checksum = _HEAD.unpack_from(self._memory, at)
-        body = self._memory[at + _HEAD.size : at + _HEAD.size + size_bytes]
-        return body if crc32(body, 1) == checksum else None
+        return unframed(self._memory, at, BOARD_BYTES)
 
 
 def _asked_at(experiment: str) -> int:
     return _ASKED_AT + crc32(experiment.encode()) % (BOARD_BYTES - _ASKED_AT)
 
 
-class Children:
-    def __init__(self, spool: Spool, clock: Clock, cut: Callable[[bool], None]) -> None:
-        """`cut` is told whether a child is waiting for the answer.
+class SlotWriters(ABC):
+    """The processes whose rows a stream cuts from slots. They trust what it posts only while it beats."""
 
-        Raises OSError if an adopter could not even be told that children had rows.
-        """
-        self.slots = Slots(_map_slots(spool))
-        self.slots.mark_ends()
-        self.board = Board(ChildRoster(_map_roster(spool)))
-        self.board.trusted_until_us = clock.monotonic_us() + TRUSTED_US
+    def __init__(self, spool: Spool, clock: Clock, cut: Callable[[bool], None]) -> None:
+        """`cut` is told whether a process is waiting for the answer."""
+        self.is_stopped = False
+        self.complete_until_us = FOREVER_US
+        """After `take`: how far the watermark may move, on the monotonic clock. 0 if not at all."""
+        self.is_measuring = self.has_uncounted = False
+        """After `take`, as on a `Board`."""
         self._spool = spool
         self._clock = clock
         self._cut = cut
         self._timer: asyncio.TimerHandle | None = None
-        self._stopped = False
-        self._losses = 0
-        self._taken_rows = 0
-        self._looked_us = clock.monotonic_us()
+        self._next_cut = 1
+        self._has_taken = False
+        self._apart: dict[Names, Table] = {}
         self._unanswered: deque[tuple[int, Entry | None]] = deque()
-        """For each cut that had children's rows: its number, and its last batch."""
+        """For each cut that took something: its number, and its last batch."""
 
     def beat(self) -> None:
-        if self._stopped:
-            return
-        self._timer = asyncio.get_running_loop().call_later(BEAT_US / SECOND_US, self.beat)
+        if not self.is_stopped:
+            self._timer = asyncio.get_running_loop().call_later(BEAT_US / SECOND_US, self.beat)
+            self._look()
+
+    def stop(self) -> None:
+        self.is_stopped = True
+        if self._timer:
+            self._timer.cancel()
+
+    def take(self, table: Table, *, last: bool) -> dict[Names, Table]:
+        """Add their rows, notes and deaths. Call `logged` once the cut is in the spool.
+
+        Returns the rows that need batches of their own, as `Spool.cut` takes them.
+        """
+        self._next_cut += 1
+        self._has_taken = self._take(table, last=last)
+        self._spool.progress.child_cuts += self._has_taken
+        if last:
+            self.stop()
+        apart, self._apart = self._apart, {}
+        return apart
+
+    def _merge(self, writer: int, rows: Table, table: Table, only_asked: Names | None = None) -> None:
+        self._spool.shares.add(writer, self._spool.columns_of(rows), only_asked)
+        if only_asked is not None:
+            table.notes, rows.notes = table.notes + rows.notes, ()
+            table = self._apart.setdefault(only_asked, Table())
+        table.absorb(rows)
+
+    def logged(self) -> None:
+        self._free()
+        if self._has_taken:
+            last = next(reversed(self._spool.backlog.entries.values()), None)
+            self._unanswered.append((self._next_cut - 1, last))
+        self.post_answers()
+
+    def post_answers(self) -> None:
+        spool, unanswered = self._spool, self._unanswered
+        while unanswered and not ((last := unanswered[0][1]) and spool.backlog.entries.get(last.seq) is last):
+            unanswered.popleft()
+        if unanswered:
+            self._answer(unanswered[0][0] - 1)
+        else:
+            self._answer(FOREVER_US if spool.progress.ended else self._next_cut - 1)
+
+    @abstractmethod
+    def post(self, grant_state: GrantState) -> None: ...
+
+    @abstractmethod
+    def was_asked(self, experiment: str) -> bool:
+        """Whether any of them has asked for its arm or settings."""
+
+    @abstractmethod
+    def _look(self) -> None:
+        """Renew their trust, and cut if they need that."""
+
+    @abstractmethod
+    def _take(self, table: Table, *, last: bool) -> bool:
+        """True if it has added a row or a note."""
+
+    @abstractmethod
+    def _free(self) -> None: ...
+
+    @abstractmethod
+    def _answer(self, answered_cut: int) -> None:
+        """Losses come first, so that nobody takes a lost row for an acknowledged one."""
+
+
+class Children(SlotWriters):
+    def __init__(self, spool: Spool, clock: Clock, cut: Callable[[bool], None]) -> None:
+        """Raises OSError if an adopter could not even be told that children had rows."""
+        super().__init__(spool, clock, cut)
+        self.slots = Slots(_map_slots(spool))
+        self.slots.mark_ends()
+        self.board = Board(ChildRoster(_map_roster(spool)))
+        self.board.trusted_until_us = clock.monotonic_us() + TRUSTED_US
+        self._losses = 0
+        self._looked_us = clock.monotonic_us()
+
+    def post(self, grant_state: GrantState) -> None:
+        self.board.post(grant_state)
+
+    def was_asked(self, experiment: str) -> bool:
+        return self.board.was_asked(experiment)
+
+    def _look(self) -> None:
         self.board.trusted_until_us = self._clock.monotonic_us() + TRUSTED_US
         if (awaited := self.board.awaited_cut >= self.board.next_cut) or self.slots.crowded:
             self._cut(awaited)
 
     def stop(self) -> None:
-        self._stopped, self.board.trusted_until_us = True, 0
-        if self._timer:
-            self._timer.cancel()
+        super().stop()
+        self.board.trusted_until_us = 0
 
-    def take(self, table: Table, *, last: bool) -> None:
-        """Add the children's rows, notes and deaths. Call `logged` once the cut is in the spool."""
-        progress = self._spool.progress
+    def _take(self, table: Table, *, last: bool) -> bool:
+        progress, board = self._spool.progress, self.board
         self._note_deaths()
-        self.board.next_cut += 1
-        self._taken_rows, whole = self.slots.take(table, progress.child_cuts, last=last)
-        for child, rows in self.slots.taken.items():
-            self._spool.shares.add(child, self._spool.columns_of(rows))
-        progress.child_cuts += bool(self._taken_rows)
+        board.next_cut = self._next_cut
+        taken, whole = self.slots.take_by_owner(progress.child_cuts, last=last)
+        for child, rows in taken.items():
+            self._merge(child, rows, table)
         progress.lost |= not whole
         if table.damaged_rows:
             now_us = self._clock.monotonic_us()
             self._spool.declare(Dropped(self._spool.origin.born_us, now_us + 1, table.damaged_rows))
-        if last:
-            self.stop()
+        self.is_measuring, self.has_uncounted = bool(board.is_measuring), bool(board.has_uncounted)
+        return any(rows or rows.notes for rows in taken.values())
 
     def _note_deaths(self) -> None:
         """One that had joined by the last look was alive then."""
@@ -176,28 +240,19 @@ class Children:
             self._spool.note_deaths(Death(f"{parent}/{pid}", max(alive_us, self._looked_us), now_us))
         self._looked_us = now_us
 
-    def logged(self) -> None:
+    def _free(self) -> None:
         self.slots.note_logged(self._spool.progress.child_cuts)
         self.slots.free()
-        if self._taken_rows:
-            last = next(reversed(self._spool.backlog.entries.values()), None)
-            self._unanswered.append((self.board.next_cut - 1, last))
-        self.post_answers()
 
-    def post_answers(self) -> None:
-        """Losses come first, so that a child never takes a lost row for an acknowledged one."""
-        spool, board, unanswered, shares = self._spool, self.board, self._unanswered, self._spool.shares
+    def _answer(self, answered_cut: int) -> None:
+        shares = self._spool.shares
+        shares.acknowledged_of.clear()
         if self._losses != (losses := shares.late + shares.dropped):
             self._losses, late, dropped = losses, shares.late_of, shares.dropped_of
             for child in [child for child in {*late, *dropped} if not is_alive(child)]:
                 del late[child], dropped[child]
-            board.post_losses({child: (late[child], dropped[child]) for child in {*late, *dropped}})
-        while unanswered and not ((last := unanswered[0][1]) and spool.backlog.entries.get(last.seq) is last):
-            unanswered.popleft()
-        if unanswered:
-            board.answered_cut = unanswered[0][0] - 1
-        else:
-            board.answered_cut = FOREVER_US if spool.progress.ended else board.next_cut - 1
+            self.board.post_losses({child: (late[child], dropped[child]) for child in {*late, *dropped}})
+        self.board.answered_cut = answered_cut
 
 
 def _map_slots(spool: Spool) -> mmap.mmap:

@@ -15,15 +15,13 @@ from typing import Any
 import msgspec
 
 from switchback.clock import MONOTONIC_CLOCK_ID, Clock, SystemClock
-from switchback.errors import FormatError
 from switchback.node._request import Request, RequestSourceBase, StampSetBase
 from switchback.node.open_requests import OpenRequests, Words
 from switchback.node.spool.page import Shape
 from switchback.node.spool.recorder import RowSink
 from switchback.node.stamper import Decision, Settings
-from switchback.wire.frames import decode
 from switchback.wire.labels import Columns, LabelLimit, is_value
-from switchback.wire.stamp import Stamp, mixed_unless, stamp_for
+from switchback.wire.stamp import Stamp, decode_token, encode_token, mixed_unless, stamp_for
 
 __all__ = ["Request", "RequestSource", "StampSet"]
 
@@ -32,8 +30,6 @@ MAX_CACHED = 1024
 MAX_CACHED_STEPS = 4096
 """Results of `label`, for a pin and all that are derived from it."""
 MAX_TOKEN_BYTES = 64 << 10
-
-_token_decoder = msgspec.msgpack.Decoder(tuple[Stamp, ...])
 
 
 class StampSet(StampSetBase):
@@ -63,10 +59,13 @@ class StampSet(StampSetBase):
         like: "StampSet | None" = None,
         labels: Columns = (),
         on_count: Callable[[], None] | None = None,
+        names: Mapping[str, str] | None = None,
     ) -> None:
         """`like` is the pin that this one is derived from, whose requests have the same arms."""
         self.arms: dict[str, str] = (
-            like.arms if like else {stamp.experiment: sys.intern(stamp.arm.label) for stamp in stamps}
+            like.arms
+            if like
+            else {s.experiment: sys.intern(names[s.experiment] if names else s.arm.label) for s in stamps}
         )
         self.asked: dict[str, str] = like.asked if like else {}
         """Requests add each name that they are asked for, with its arm. An unknown one has control."""
@@ -74,7 +73,7 @@ class StampSet(StampSetBase):
             self.open_requests: Words = like.open_requests
         else:
             self.open_requests = (source.open_requests if source else OpenRequests()).new_words(stamps)
-        token = msgspec.msgpack.encode(stamps)
+        token = encode_token(stamps)
         super().__init__(self.arms, self.asked, token, {}, clock, *self.open_requests, on_count)
         self.stamps = stamps
         self.settings = settings
@@ -93,9 +92,17 @@ class StampSet(StampSetBase):
         """The pin for these decisions, which is this one if nothing has changed."""
         stamps = tuple(decision.stamp for decision in decisions.values() if decision.stamp)
         settings = {name: decision.choice.settings for name, decision in decisions.items()}
+        return self.stamped(stamps, settings, {name: each.choice.name for name, each in decisions.items()})
+
+    def stamped(
+        self, stamps: tuple[Stamp, ...], settings: dict[str, Settings], names: Mapping[str, str]
+    ) -> "StampSet":
+        """The arm's settings and its name are by experiment."""
         if stamps == self.stamps and settings == self.settings:
             return self
-        return StampSet(stamps, settings, self.recorder, self.clock, self.source, on_count=self.on_count)
+        return StampSet(
+            stamps, settings, self.recorder, self.clock, self.source, on_count=self.on_count, names=names
+        )
 
     @property
     def experiments(self) -> tuple[str, ...]:
@@ -181,8 +188,8 @@ def _read_token(token: object) -> tuple[Stamp, ...]:
     if not isinstance(token, bytes | bytearray | memoryview):
         return ()
     try:
-        return decode(_token_decoder, bytes(token[:MAX_TOKEN_BYTES]), "token")
-    except (FormatError, ValueError, TypeError):
+        return decode_token(bytes(token[:MAX_TOKEN_BYTES]))
+    except (msgspec.DecodeError, ValueError, TypeError, OverflowError, RecursionError):
         return ()
 
 

@@ -9,6 +9,7 @@ import os
 import time
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from functools import partial
+from pathlib import Path
 from typing import Any, Literal, cast
 
 import msgspec
@@ -21,23 +22,27 @@ from switchback.node._request import StampSetBase
 from switchback.node.child import Child
 from switchback.node.exit_status import is_death, is_unwinding
 from switchback.node.exits import EXIT_TIMEOUT_S
+from switchback.node.parent import Children
 from switchback.node.parent_watch import LOOK_S, ParentWatch
 from switchback.node.pending_children import Tie, untie
 from switchback.node.process import is_bound_to_exec, is_forked_worker, process
 from switchback.node.request import RequestSource, StampSet
-from switchback.node.running import NodeOptions, RunningStream
+from switchback.node.running import NodeOptions, Running, RunningStream
 from switchback.node.runtime import OnFlip
 from switchback.node.spool.orphans import spool_root
 from switchback.node.spool.recorder import RowSink
 from switchback.node.spool.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES
 from switchback.node.stamper import Choice
 from switchback.node.stream import Stats
+from switchback.timing import OVERDUE_US
 from switchback.wire.labels import check_labels
 from switchback.wire.limits import check_cluster_name, check_label
 
 STUCK_LOOP_S = 2.0
 RETRY_START_US = SECOND_US
-FIRST_GRANT_WAIT_S = 1.0
+FIRST_GRANT_WAIT_S = OVERDUE_US / SECOND_US
+WELCOME_WAIT_S = 1.0
+RELAY_VARIABLE = "SWITCHBACK_RELAY"
 
 _log = logging.getLogger("switchback")
 
@@ -85,10 +90,14 @@ def connect(
             "all it does, pass shared=False. For a setting that outlives the process, such as a server's or "
             "a file's, run `switchback agent` instead: see docs/agent.md."
         )
-    read_token = None
-    if not isinstance(config, ClientConfig):
+    read_token = relay = None
+    if role == "app" and not clock and (folder := os.environ.get(RELAY_VARIABLE)):
+        # The middleware also takes stamps that are signed with a node's token, so that must be a secret.
+        config = ClientConfig(ingest=(), api=(), authority="", node_token=os.urandom(16).hex())
+        relay = Path(folder).absolute()
+    elif not isinstance(config, ClientConfig):
         read_token, config = token_reader(config), load_config(config)
-    if not config.ingest or not config.node_token:
+    if not (config.ingest or relay) or not config.node_token:
         raise InputError("A node needs `ingest` and `node_token` in its client configuration.")
     float32 = tuple(metric for metric, kind in metric_types.items() if kind == "float32")
     clock = clock or SystemClock()
@@ -96,10 +105,11 @@ def connect(
     options = NodeOptions(
         cluster, config, name, role, spool_root(spool_dir), spool_bytes, float32, on_flip, clock, read_token
     )
-    node = Node(options, labels)
+    node = Node(options._replace(relay=relay), labels)
     node._relieve_witnesses()
-    if first and is_forked_worker():  # It may serve only a few requests, and has no parent's node to ask.
-        node._run(lambda running: running.stream.wait_first_answer(FIRST_GRANT_WAIT_S), FIRST_GRANT_WAIT_S)
+    # A forked worker may serve only a few requests, and has no parent's node to ask.
+    if first and isinstance(running := node._running, RunningStream) and is_forked_worker():
+        node._run(lambda _: running.stream.wait_first_answer(FIRST_GRANT_WAIT_S), FIRST_GRANT_WAIT_S)
     return node
 
 
@@ -110,7 +120,9 @@ class Node(RequestSource):
         super().__init__(options.clock, is_cache=options.role == "cache")
         self._labels = (tuple(labels), *labels.values()) if labels else ()
         self._options = options
-        self._running: RunningStream | None = None
+        self._running: Running | None = None
+        self._welcomed = self._join_relay(wait_s=WELCOME_WAIT_S) if options.relay else None
+        """A client that has its table already, and becomes `_running` at the node's first use."""
         self._child: Child | None = None
         """In a forked child, its way to the stream of its parent."""
         self._pending_controls: Mapping[str, Choice] = {}
@@ -138,21 +150,34 @@ class Node(RequestSource):
     def _let_go(self, deadline_s: float) -> None:
         self._options = self._options._replace(on_flip=None)
 
-    def _here(self, *, is_unused: bool = False) -> RunningStream:
+    def _join_relay(self, wait_s: float) -> Running:
+        from switchback.node.relayed.client import RelayClient
+
+        client = RelayClient(self._options, self)
+        if wait_s:
+            client.connection.wait_for_welcome(wait_s)
+        return client
+
+    def _new_running(self) -> Running:
+        welcomed, self._welcomed = self._welcomed, None
+        if self._options.relay:
+            return welcomed or self._join_relay(wait_s=0)
+        return RunningStream(self._options, self, self._vouched_until_us)
+
+    def _here(self, *, is_unused: bool = False) -> Running:
         """This process's stream. A forked child starts its own only when it needs one."""
         process.notice_fork()
         if not (self._running and self._running.runtime):
             with process.lock:
                 if not self._running:
-                    self._running = RunningStream(self._options, self, self._vouched_until_us)
+                    self._running = self._new_running()
                     self._vouched_until_us = None
                     if self._parent_watch:
                         self._parent_watch.close()
                     if is_unused:
-                        self._running.stream.note_unused()
-                    if flipper := self._running.stream.flipper:
-                        flipper.inherit(self._pending_controls)
-                        self._running.stream.ties = self._ties
+                        self._running.reporter.note_unused()
+                    self._running.inherit(self._pending_controls)
+                    self._running.reporter.ties = self._ties
                     if self._child:
                         self._child.note_own_stream()
                     self._follow(self._first_pin)
@@ -164,25 +189,29 @@ class Node(RequestSource):
 
     def _expect_children(self) -> None:
         if self._running and self._running.runtime:
-            self._running.stream.expect_children(in_callback=self._running.is_in_callback)
+            self._running.reporter.expect_children(in_callback=self._running.is_in_callback)
 
     def _disown(self) -> None:
-        running, child = self._running, self._child
+        running, child = self._running or self._welcomed, self._child
         process.inherited += running, child
-        shared = (running and running.stream.children) or child
+        stream = running.stream if isinstance(running, RunningStream) else None
+        shared = stream.children if stream and isinstance(stream.children, Children) else child
         if running:
-            running.stream.recorder.disown(self._row_sink)
-            self._keep_pending_controls(running)
+            running.disown(self._row_sink)
+            self._pending_controls = running.pending_controls()
         if child:
             child.disown(self._row_sink)
-        self._running = self._child = None
+        self._running = self._child = self._welcomed = None
+        if self._options.relay and running and running.reporter.informed and not self._options.on_flip:
+            self._welcomed = self._join_relay(wait_s=WELCOME_WAIT_S)  # Its first request must not wait.
+            process.nodes.add(self)
         self.open_requests.take()  # The parent reports these.
         if shared:
             self._child = Child(shared.slots, shared.board, self, self._options.clock, self._own_recorder)
             process.nodes.add(self)
         self._follow(self._first_pin)
         if running and self._options.on_flip:
-            self._parent_watch = running.stream.parent_watch
+            self._parent_watch = running.reporter.parent_watch
             if self._parent_watch:
                 self._parent_watch.disown()
             # A child that the callback forks does not follow, or else its own callback would fork another.
@@ -190,7 +219,7 @@ class Node(RequestSource):
                 self._vouched_until_us = self._options.clock.monotonic_us()
             else:
                 untie(self._ties)
-            self._ties += running.stream.pending_children.disown()
+            self._ties += running.reporter.pending_children.disown()
         if self._vouched_until_us:
             process.nodes.add(self)
         if self._vouched_until_us and not is_bound_to_exec():
@@ -209,24 +238,22 @@ class Node(RequestSource):
                 else:
                     self._here(is_unused=not self._serves_to_the_end)
 
-    def _keep_pending_controls(self, running: RunningStream) -> None:
-        if flipper := running.stream.flipper:
-            self._pending_controls = flipper.pending_controls()
-
     def _start_afresh(self) -> None:
         if self._running and not self._running.open:
-            self._running.stream.recorder.heir = self._row_sink
-            self._keep_pending_controls(self._running)
+            self._running.recorder.new_sink = self._row_sink
+            self._pending_controls = self._running.pending_controls()
             self._running = None
             self._follow(self._first_pin)
 
     def note_asked(self, experiments: Iterable[str]) -> None:
-        if child := self._child:
-            for name in experiments:
+        for name in experiments:
+            if child := self._child:
                 child.board.note_asked(name)
+            if running := self._running:
+                running.note_asked(name)
 
     def _own_recorder(self) -> RowSink:
-        return self._here().stream.recorder
+        return self._here().recorder
 
     def _row_sink(self) -> RowSink:
         return self._child or self._own_recorder()
@@ -248,7 +275,7 @@ class Node(RequestSource):
         return until_ns, cast(StampSet, pin).labelled(self._labels)
 
     def _child_pin(self, child: Child) -> tuple[int, StampSetBase]:
-        if self._running and self._running.stream.informed:
+        if self._running and self._running.reporter.informed:
             child.left = True
         if answer := child.repin():
             return answer
@@ -259,9 +286,9 @@ class Node(RequestSource):
         """For requests that begin before the stream has learned anything."""
         running = self._running
         if running and running.runtime:
-            return running.stream.repin()
+            return running.reporter.repin()
         retry_us = self._options.clock.monotonic_us() + RETRY_START_US
-        return retry_us * 1000, self._here().stream.repin()[1]
+        return retry_us * 1000, self._here().reporter.repin()[1]
 
     @property
     def cluster(self) -> str:
@@ -273,11 +300,11 @@ class Node(RequestSource):
 
     def now(self) -> Interval | None:
         """Bounds on fleet time, in microseconds since 1970 UTC. None until a server has been reached."""
-        return self._here().stream.now()
+        return self._here().reporter.now()
 
     def stats(self) -> Stats:
         running = self._here()
-        stats = running.stream.stats()
+        stats = running.reporter.stats()
         others = [self._child.counts() if self._child else (0, 0, 0, 0)]
         if after := self._successor and self._successor.stats():
             others.append((after.recorded, after.acknowledged, after.late, after.dropped))
@@ -293,7 +320,7 @@ class Node(RequestSource):
 
     def wait_ready(self, timeout: float | None = 10) -> bool:
         """True once the node has fleet time and a grant, and has applied its arms."""
-        return self._run(lambda running: running.stream.wait_ready(timeout), timeout)
+        return self._run(lambda running: running.reporter.wait_ready(timeout), timeout)
 
     def flush(self, timeout: float | None = 30) -> bool:
         """True once everything recorded so far is acknowledged.
@@ -309,7 +336,7 @@ class Node(RequestSource):
         return self._run(lambda _: self._close_stream(timeout), timeout)
 
     async def wait_ready_async(self, timeout: float | None = 10) -> bool:
-        return await self._run_async(lambda running: running.stream.wait_ready(timeout))
+        return await self._run_async(lambda running: running.reporter.wait_ready(timeout))
 
     async def flush_async(self, timeout: float | None = 30) -> bool:
         return await self._run_async(partial(self._flush, timeout))
@@ -327,20 +354,18 @@ class Node(RequestSource):
 
     async def vanish_async(self) -> None:
         """Stop as a power cut would, with no last batch and no goodbye. For rehearsing failures."""
-        await self._run_async(RunningStream.vanish)
+        await self._run_async(lambda running: running.vanish())
         process.nodes.discard(self)
 
-    async def _flush(self, timeout_s: float | None, running: RunningStream) -> bool:
+    async def _flush(self, timeout_s: float | None, running: Running) -> bool:
         if self._successor:  # This node's own stream is over, so it has nothing to wait for.
-            return await self._successor.flush_async(timeout_s) and await running.stream.flush(0)
+            return await self._successor.flush_async(timeout_s) and await running.reporter.flush(0)
         if not (child := self._child):
-            return await running.stream.flush(timeout_s)
-        flushed = await asyncio.gather(running.stream.flush(timeout_s), child.flush(timeout_s))
+            return await running.reporter.flush(timeout_s)
+        flushed = await asyncio.gather(running.reporter.flush(timeout_s), child.flush(timeout_s))
         return all(flushed) and not any(child.counts()[2:])
 
-    def _run(
-        self, work: Callable[[RunningStream], Coroutine[Any, Any, bool]], timeout_s: float | None
-    ) -> bool:
+    def _run(self, work: Callable[[Running], Coroutine[Any, Any, bool]], timeout_s: float | None) -> bool:
         """The loop keeps the time, unless it is stuck on a disk, or behind a thread in a signal handler."""
         running = self._here()
         process.resume()
@@ -350,7 +375,7 @@ class Node(RequestSource):
         except TimeoutError:
             return False
 
-    async def _run_async(self, work: Callable[[RunningStream], Coroutine[Any, Any, bool]]) -> bool:
+    async def _run_async(self, work: Callable[[Running], Coroutine[Any, Any, bool]]) -> bool:
         running = self._here()
         return running.runtime is not None and await running.runtime.run_async(work(running))
 
@@ -372,7 +397,7 @@ class Node(RequestSource):
     def _leave_witness(self) -> None:
         """A process that fails may end cleanly, or linger until it is killed. A stream stays to see which."""
         with process.lock:
-            is_used = not self._running or (self._running.open and not self._running.stream.is_unused)
+            is_used = not self._running or (self._running.open and not self._running.reporter.is_unused)
             if is_used and not (self._neighbours() or process.is_ending or is_death()):
                 Node(self._options.serving_nobody())._is_witness = True
 
@@ -380,7 +405,7 @@ class Node(RequestSource):
         """This node's stream will show how the process ends."""
         for each in self._neighbours():
             if each._is_witness and (running := each._running) and running.runtime:
-                running.stream.note_unused()
+                running.reporter.note_unused()
                 asyncio.run_coroutine_threadsafe(each._close_stream(EXIT_TIMEOUT_S), running.runtime.loop)
 
     def _neighbours(self) -> list["Node"]:
@@ -389,48 +414,46 @@ class Node(RequestSource):
         return [each for each in others if each._is_open and each._cluster_key == self._cluster_key]
 
     def _sent_all(self) -> bool:
-        return not (self._running and self._running.stream.spool.backlog.entries)
+        return not self._running or self._running.has_sent_all
 
     def _note_exec(self, *, is_due: bool) -> None:
         if self._child:
             self._child.note_exec(is_due=is_due)
-        if self._running and is_due:
-            self._running.stream.spool_open_requests()
         if self._running:
-            self._running.stream.excuse_from_death(is_due)
+            self._running.note_exec(is_due=is_due)
 
     def _start_for_exit(self) -> None:
         dies_unseen = self._child and self._child.is_used and self._child.is_orphan and is_death()
         running = (self._running or dies_unseen) and self._here()
         if running and not running.runtime:
             process.nodes.discard(self)
-            unsent = running.stream.stats().recorded
+            unsent = running.reporter.stats().recorded
             _log.warning("The process ends with %d measurements unsent (%s).", unsent, running.problem)
 
-    def _answer_for_death(self, running: RunningStream) -> None:
+    def _answer_for_death(self, running: Running) -> None:
         """A process that is not dying yet may be, as when it closes on its way out of a crash."""
         if is_death():
             if self._death_told_pid != os.getpid():
                 self._death_told_pid = os.getpid()
-                running.stream.note_crash()
+                running.reporter.note_crash()
         elif not self._neighbours():
             process.reopeners[self._cluster_key] = partial(Node, self._options.serving_nobody())
 
     @property
     def _is_open(self) -> bool:
-        return bool(
-            self._running and self._running.open and not (self._is_witness and self._running.stream.is_unused)
-        )
+        running = self._running
+        return bool(running and running.open and not (self._is_witness and running.reporter.is_unused))
 
     async def _close_stream(self, timeout_s: float | None, *, at_exit: bool = False) -> bool:
         running, child = self._running, self._child
         if not (running and running.runtime):
             return False
-        if running.open and not running.stream.is_unused:
+        if running.open and not running.reporter.is_unused:
             self._answer_for_death(running)
         if process.is_ending:
-            running.stream.recorder.successor = self._successor_sink
-        if self._is_witness and timeout_s and not running.stream.informed:  # It has been calling all along.
+            running.recorder.successor = self._successor_sink
+        is_unanswered = self._is_witness and not running.reporter.informed  # It has been calling all along.
+        if is_unanswered and timeout_s and isinstance(running, RunningStream):
             called_us = self._options.clock.monotonic_us() - running.stream.spool.origin.born_us
             timeout_s = max(0, timeout_s - called_us / SECOND_US)
         closing = [running.close(timeout_s, at_exit=at_exit)]
@@ -438,7 +461,7 @@ class Node(RequestSource):
             child.left = True
             closing += [] if at_exit else [child.flush(timeout_s)]
         finished = all(await asyncio.gather(*closing))
-        running.stream.once_closed(partial(process.nodes.discard, self))
+        running.reporter.once_closed(partial(process.nodes.discard, self))
         return finished
 
     def __enter__(self) -> "Node":

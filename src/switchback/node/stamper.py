@@ -22,6 +22,12 @@ Settings = dict[str, Any]
 class Choice(NamedTuple):
     arm: Arm
     settings: Settings
+    candidate: str = ""
+
+    @property
+    def name(self) -> str:
+        """The arm's, as an app knows it."""
+        return self.candidate or self.arm.label
 
 
 class Decision(NamedTuple):
@@ -88,9 +94,7 @@ def halted_at(grant: ExperimentGrant, instant_us: int) -> ExperimentGrant:
     runs = grant.runs
     if runs:
         last = _latest_run(grant, (instant_us - grant.start_us) // grant.block_us)
-        runs = tuple(
-            replace(run, settings=last.settings) if run.version > last.version else run for run in runs
-        )
+        runs = tuple(run.cancelled(last.settings) if run.version > last.version else run for run in runs)
     return replace(grant, halted=True, runs=runs)
 
 
@@ -134,7 +138,7 @@ def _decide(grant: ExperimentGrant, now: Interval, expired: bool) -> Decision:
         return Decision(None, control, control)
     if grant.halted:
         status = Status.HALTED
-    elif grant.suspended:
+    elif grant.suspended or (choice and choice.arm in run.withdrawn):
         status = Status.SUSPENDED
     elif expired or choice is None:
         status = Status.EXPIRED
@@ -169,4 +173,4 @@ def _choice(grant: ExperimentGrant, block: int) -> Choice | None:
     if not 0 <= block - run.first_block < len(run.arms):
         return None
     arm = Arm(run.arms[block - run.first_block])
-    return Choice(arm, run.settings[arm])
+    return Choice(arm, run.settings[arm], run.names[arm] if arm and run.names else "")

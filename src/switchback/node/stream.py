@@ -21,7 +21,7 @@ from switchback.node.grant_holder import GrantHolder
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import FIRST_BACKOFF_S
 from switchback.node.pacer import Pacer
-from switchback.node.parent import Children
+from switchback.node.parent import Children, SlotWriters
 from switchback.node.parent_watch import ParentWatch
 from switchback.node.pending_children import PendingChildren, Tie, untie
 from switchback.node.request import RequestSource, StampSet
@@ -63,6 +63,11 @@ class Stats(msgspec.Struct, frozen=True):
     """Recorded, and in no batch yet."""
 
 
+def goodbye_s(timeout_s: float | None, took_us: int) -> float | None:
+    """What is left of the time for closing, once control is restored."""
+    return timeout_s and max(timeout_s * GOODBYE_SHARE, timeout_s - took_us / SECOND_US)
+
+
 class Stream(GrantHolder):
     def __init__(
         self,
@@ -75,8 +80,9 @@ class Stream(GrantHolder):
         """Requests can begin at `source` from now on. `call_soon` reaches the loop from their threads."""
         clock = link_config.clock
         super().__init__(link_config, spool)
+        self.protect_itself()
         self.recorder = Recorder(spool.new_page(0), lambda: call_soon(self.cut))
-        self.children: Children | None = None
+        self.children: SlotWriters | None = None
         self.parent_watch: ParentWatch | None = None
         self.pending_children = PendingChildren(self._on_children_gone)
         self.ties: list[Tie] = []
@@ -91,7 +97,7 @@ class Stream(GrantHolder):
         self._owes_heartbeat = False
         self._reported_seq: int | None = None
         """The first batch that has its callback's duties."""
-        self._warnings = Warnings(self.link)
+        self._warnings = Warnings(self.link, clock.monotonic_us())
         self.flipper = apply and Flipper(apply, lambda: self.grant_state, self._on_applied, clock)
         self._flip_reports = (
             FlipReports(self.flipper, spool.origin, self.pending_children.controls, source.sends_tokens)
@@ -133,7 +139,7 @@ class Stream(GrantHolder):
             return
         with contextlib.suppress(OSError):  # Then each child starts a stream of its own.
             children = Children(self.spool, self._clock, lambda hurry: self.cut(hurry=hurry))
-            children.board.post(self.grant_state)
+            children.post(self.grant_state)
             self.children = children
             if self._flip_reports:
                 self._flip_reports.vouching.lag_us = REREAD_US
@@ -181,6 +187,7 @@ class Stream(GrantHolder):
             self._pacer.review()
 
     def on_ack(self, next_seq: int) -> None:
+        super().on_ack(next_seq)
         if self.children:
             self.children.post_answers()
         if self.ties and self._reported_seq is not None and next_seq > self._reported_seq:
@@ -209,7 +216,7 @@ class Stream(GrantHolder):
         self.repin = partial(self._repin, grant_state)
         self._source._follow(self.repin)
         if self.children and not self._closing:  # They must leave, and not run control under its stream.
-            self.children.board.post(grant_state)
+            self.children.post(grant_state)
         self._changed.set()
         if self.flipper:
             self.flipper.poke()
@@ -234,15 +241,17 @@ class Stream(GrantHolder):
         return until_us * 1000, pin
 
     def _note_asked(self) -> None:
-        self._asks.names.update(self._pin.asked.copy().keys() & self._pin.settings.keys())
+        if not self.flipper:  # With one, only what that applies counts.
+            self._asks.names.update(self._pin.asked.copy().keys() & self._pin.settings.keys())
 
     def _asked(self, now_us: int) -> tuple[str, ...] | None:
-        if self._flip_reports and self.flipper:
-            return self._flip_reports.applies(now_us)
         self._note_asked()
         granted = [grant.name for grant in self.link.grant.experiments] if self.link.grant else []
+        if self.flipper:
+            self._asks.names.difference_update(granted)
+            self._asks.names.update(self.flipper.applies(granted))
         if self.children:
-            self._asks.names.update(filter(self.children.board.was_asked, granted))
+            self._asks.names.update(filter(self.children.was_asked, granted))
         return self._asks.so_far(granted, now_us)
 
     def _report(self, now_us: int, last: bool) -> CacheReport | None:
@@ -282,18 +291,18 @@ class Stream(GrantHolder):
             next_page = spool.new_page(old_number + 1, wanted_bytes)
             progress.page += 1
         table, dropped = recorder.take(next_page, last=last)
-        if self.children:
-            self.children.take(table, last=last)
+        apart = self.children.take(table, last=last) if self.children else {}
         self._count_requests(table)
         if dropped:
             spool.declare(Dropped(self._cut_us, self._clock.monotonic_us() + 1, dropped))
         self._cut_us = now_us
         progress.read_bytes, progress.ended = recorder.page.read_bytes, last
-        if table or table.notes or dropped or next_page or heartbeat or last:
-            low_us = fix.at(now_us).low_us if fix else None
+        if table or apart or table.notes or dropped or next_page or heartbeat or last:
+            until_us = min(now_us, self.children.complete_until_us) if self.children else now_us
+            low_us = fix.at(until_us).low_us if fix and until_us else None
             seq = progress.next_seq
-            report = self._report(now_us, last) if table or heartbeat or last else None
-            spool.cut(table, low_us, even_if_empty=heartbeat, report=report)
+            report = self._report(now_us, last) if table or apart or heartbeat or last else None
+            spool.cut(table, low_us, even_if_empty=heartbeat, report=report, apart=apart)
             if self._flip_reports and report and report.driver and progress.next_seq > seq:
                 self._flip_reports.on_cut(report.driver, now_us, in_fleet_time=fix is not None)
                 self._reported_seq = seq if self._reported_seq is None else self._reported_seq
@@ -308,14 +317,14 @@ class Stream(GrantHolder):
         self._changed.set()
 
     def _count_requests(self, table: Table) -> None:
-        requests, board = self._source.open_requests, self.children and self.children.board
-        if requests.is_measuring or (board and board.is_measuring):
+        requests, children = self._source.open_requests, self.children
+        if requests.is_measuring or (children and children.is_measuring):
             requests.is_measuring = True
             noted = [each for note in table.notes for each in note.unrecorded]
             self.spool.note_unrecorded([*requests.take(), *noted])
         elif (held := requests.take_held()) is not None:
             self.spool.note_unrecorded(held)
-        if requests.has_uncounted or (board and board.has_uncounted):
+        if requests.has_uncounted or (children and children.has_uncounted):
             self.spool.progress.unrecorded = None
 
     def spool_open_requests(self) -> None:
@@ -442,8 +451,7 @@ class Stream(GrantHolder):
         await self._until(lambda: not self._owes_control(), None)
         self._tasks[1].cancel()
         self.pending_children.forget()
-        took_s = (self._clock.monotonic_us() - began_us) / SECOND_US
-        return timeout_s and max(timeout_s * GOODBYE_SHARE, timeout_s - took_s)
+        return goodbye_s(timeout_s, self._clock.monotonic_us() - began_us)
 
     @property
     def _keeps_its_arms(self) -> bool:

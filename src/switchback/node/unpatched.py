@@ -53,6 +53,7 @@ Lock = _thread.allocate_lock
 RLock = _thread.RLock
 get_ident = _thread.get_ident
 DefaultSelector = selectors.DefaultSelector
+PollSelector = selectors.PollSelector
 SimpleQueue = _queue.SimpleQueue
 
 

@@ -16,8 +16,9 @@ _log = logging.getLogger("switchback")
 class Warnings:
     """Says each thing once."""
 
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, now_us: int) -> None:
         self._link = link
+        self._began_us = now_us
         self._known: set[str] = set()
         self._told_unreached = False
         self._told: set[str] = set()
@@ -27,7 +28,7 @@ class Warnings:
         link = self._link
         if link.grant:
             self._review_names(asked, [experiment.name for experiment in link.grant.experiments])
-        elif not (link.introduced or self._told_unreached) and now_us - link.born_us > FIRST_CONTACT_US:
+        elif not (link.introduced or self._told_unreached) and now_us - self._began_us > FIRST_CONTACT_US:
             self._told_unreached = True
             _log.warning(
                 "A node of %s has reached no server yet, so it runs control and keeps trying (%s). "

@@ -9,10 +9,14 @@ shows what is left once slow carry-over has passed.
 The default coin, `staged`, starts with a ramp: in the first pair only the quietest tenth of the traffic
 flips, and the second is on the matches' tosses. After that every toss is the fleet's, since only the whole
 fleet can show what a launch does to something shared. Stretches of short pairs take turns with rounds, and
-every fourth round is much longer, to show harm that takes days.
+every fifth round holds treatment for four days, to show slow harm. Treatment comes first in that
+one, so the flip back shows whether a harm was its doing. The seed shakes every length, so that no flip is
+tied to an hour of the day. Under `matched`, each match puts one cluster in each half of the fleet, and the
+halves run that same schedule on opposite arms.
 
-Under `mixed`, most short pairs are on the fleet's toss, and the rounds take each kind of toss in turn. The
-other coins keep to one kind of toss, and hold each match in one round of four.
+That is layout 2. In layout 1, lengths are fixed, every fourth round of `staged` is long on both arms, and
+`matched` holds each match in one round of four, as `fleet` does in either. Under `mixed`, most short pairs
+are on the fleet's toss, and the rounds take each kind of toss in turn.
 
 Every toss is a byte of a BLAKE3 stream named by the seed, the experiment and the match. A running experiment
 must get the same arms from every later release, so nothing here may change what it returns.
@@ -51,6 +55,16 @@ LONG_ROUND_EVERY = 4
 LONG_HOLD = 3.25
 """Times the usual hold. By default the first long round ends just before 14 days do."""
 
+Layout = Literal[1, 2]
+NEWEST_LAYOUT: Layout = 2
+OPENING, STRETCH, USUAL_HOLD, LONGEST_HOLD, AFTER_LONGEST, SHAKE = 2 / 3, 1 / 4, 7 / 4, 8, 4, 1 / 12
+"""The lengths of layout 2, in times to settle. By default two rounds take 4 days, and all five take 14."""
+LAST_SHAKE = 1 / 3
+"""The flip that ends the longest hold comes up to this much later."""
+USUAL_ROUNDS = 4
+UNEVEN_HALVES = 0.05
+"""Of the traffic. Halves that had to be more alike would be the same in every experiment."""
+
 _CONTEXT = "switchback 2027-01-05 assignment v1"
 
 
@@ -58,6 +72,7 @@ class HeldRound(NamedTuple):
     number: int
     start: int
     hold: int
+    second_hold: int
     """Its first block, and the blocks of each of its two holds."""
 
 
@@ -78,6 +93,35 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     """How long the user says that the change takes to settle."""
     ramp_block: int = 0
     """Under the staged coin, the even block at which the fleet first meets this treatment."""
+    layout: Layout = 1
+
+    @cached_property
+    def is_shaken(self) -> bool:
+        """Whether layout 2 applies. It leaves stated holds of the whole fleet, and runs with none, alone."""
+        if self.layout == 1 or self.settles_in_washout:
+            return False
+        if self.coin == "matched" and len(self.weights) > 1:
+            return self._fits_a_round if self.hold_us is None else self.hold_us > 0
+        return self.coin == "staged" and self.hold_us is None and self._fits_a_round
+
+    @cached_property
+    def second_half(self) -> frozenset[str]:
+        """The clusters that always run the opposite arm to the others. Empty unless the fleet is in halves.
+
+        Each match is tossed, unless the quieter matches could then not even out the halves' traffic.
+        """
+        if not (self.is_shaken and self.coin == "matched"):
+            return frozenset()
+        gaps = [
+            self.weights[first] - sum(self.weights[each] for each in rest) for first, *rest in self.matches
+        ]
+        half, lead, left = list[str](), 0.0, sum(gaps) + UNEVEN_HALVES * sum(self.weights.values())
+        for match, gap in zip(self.matches, gaps, strict=True):
+            sign, left = 1 - 2 * (_draw(self, f"half/{match[0]}", 0, 1)[0] & 1), left - gap
+            sign = -sign if abs(lead + sign * gap) > max(left, abs(lead - sign * gap)) else sign
+            lead += sign * gap
+            half += match[1:] if sign > 0 else match[:1]
+        return frozenset(half)
 
     @cached_property
     def matches(self) -> tuple[tuple[str, ...], ...]:
@@ -119,6 +163,9 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def longest_hold_blocks(self) -> int:
         """No hold is longer, though a short run may have none so long."""
+        if self.is_shaken:
+            longest = self._in_pairs(LONGEST_HOLD + LAST_SHAKE) if self._has_long_round else self.hold_blocks
+            return longest + 2 * self._shake_pairs
         grows = self._holds_fleet and self.hold_us is None and self.settles_blocks == self._default_settles
         return int(LONG_HOLD * self.hold_blocks) // 2 * 2 if grows else self.hold_blocks
 
@@ -131,12 +178,60 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         end_block = self.blocks if end_block is None else end_block
         if not (hold := self.hold_blocks):
             return
+        if self.is_shaken:
+            yield from self._shaken_rounds(first_block, end_block)
+            return
         if self._holds_fleet:
             yield from self._staged_rounds(first_block, end_block)
             return
         starts = self._even_starts
         for number in range(bisect_right(starts, first_block - 2 * hold), bisect_left(starts, end_block)):
-            yield HeldRound(number, starts[number], hold)
+            yield HeldRound(number, starts[number], hold, hold)
+
+    def _shaken_rounds(self, first_block: int, end_block: int) -> Iterator[HeldRound]:
+        """They come in cycles of one length, whose last stretch takes up what the shaking leaves."""
+        stretch, shake = max(self._in_pairs(STRETCH), SHORTEST_HOLD_BLOCKS), self._shake_pairs
+        cycle = self._cycle
+        period = sum(sum(holds) + stretch for holds in cycle) + 2 * shake
+        opened = self.ramp_block + max(self._in_pairs(OPENING) - 2 * shake, MIN_OPENING_BLOCKS)
+        for turn in range(max(first_block - opened, 0) // period, self.blocks):
+            delay, first, second, last = _draw(self, "shake", 4 * turn, 4)
+            # Each round is as much shorter as its neighbour is longer.
+            more = [sign * (lot % (2 * shake + 1) - shake) for lot in (first, second) for sign in (2, -2)]
+            start = opened + turn * period + 2 * (delay % (2 * shake + 1))
+            for place, (holds, extra) in enumerate(zip(cycle, (*more[: len(cycle) - 1], 0), strict=True)):
+                later = 2 * (last % (self._in_pairs(LAST_SHAKE) // 2 + 1)) * (holds[0] > holds[1])
+                hold, after = _fitted(
+                    holds[0] + extra + later, holds[1] + extra - later, self.hold_blocks, self.blocks - start
+                )
+                if after < min(self.hold_blocks, self.settles_blocks) or start >= end_block:
+                    return
+                if start + hold + after > first_block:
+                    yield HeldRound(turn * len(cycle) + place, start, hold, after)
+                start += sum(holds) + 2 * extra + stretch
+
+    @property
+    def _cycle(self) -> list[tuple[int, int]]:
+        """Each round's holds. Two halves each need the longest, which leaves time for fewer other rounds."""
+        usual, longest = (self.hold_blocks, self.hold_blocks), self._in_pairs(LONGEST_HOLD)
+        if not self._has_long_round:
+            return [usual] * (USUAL_ROUNDS + 1)
+        if self.coin == "matched":
+            return [*[usual] * (USUAL_ROUNDS // 2), (longest, longest)]
+        return [*[usual] * USUAL_ROUNDS, (longest, self._in_pairs(AFTER_LONGEST))]
+
+    def _in_pairs(self, times_to_settle: float) -> int:
+        """In blocks."""
+        return 2 * int(times_to_settle * self.settles_blocks / 2 + 1e-9)
+
+    @property
+    def _shake_pairs(self) -> int:
+        """The most by which a length is changed."""
+        return max(self._in_pairs(SHAKE) // 2, 1) * (self.hold_us is None)
+
+    @property
+    def _has_long_round(self) -> bool:
+        return self.hold_us is None and self.settles_blocks == self._default_settles
 
     def _staged_rounds(self, first_block: int, end_block: int) -> Iterator[HeldRound]:
         """The last is shortened to fit, and the stretches move each round to other hours of the day."""
@@ -152,7 +247,7 @@ class Design(msgspec.Struct, frozen=True, dict=True):
             if fitted < least or start >= end_block:
                 return
             if start + 2 * fitted > first_block:
-                yield HeldRound(number, start, fitted)
+                yield HeldRound(number, start, fitted, fitted)
             start += 2 * wanted + stretch
 
     @property
@@ -189,6 +284,8 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         return self.settles_within_us is not None and self.settles_within_us <= self.washout_us
 
     def _default_hold_blocks(self) -> int:
+        if self.is_shaken:
+            return self._in_pairs(USUAL_HOLD)
         if self._holds_fleet:
             return 2 * self.settles_blocks if self._fits_a_round else 0
         if self.coin in ("staged", "mixed"):
@@ -211,6 +308,14 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         return hold if self.blocks >= 4 * hold + MIN_STRETCH_BLOCKS else 0
 
 
+def _fitted(hold: int, after: int, usual: int, room: int) -> tuple[int, int]:
+    """A round's holds in so many blocks. A long hold keeps its length until the next is down to `usual`."""
+    if hold > after and room > 2 * usual:
+        hold = min(hold, room - usual)
+        return hold, min(after, room - hold)
+    return (min(hold, room // 4 * 2),) * 2
+
+
 def _whole_pairs(time_us: int, block_us: int) -> int:
     return max(2 * -(-time_us // (2 * block_us)), SHORTEST_HOLD_BLOCKS)
 
@@ -229,8 +334,9 @@ def arms(design: Design, cluster: str, first_block: int, count: int) -> bytes:
         return b""
     if design.coin == "independent":
         return _draw(design, f"block/{cluster}", first_block, count).translate(_LOW_BIT[0])
-    if design.coin in ("staged", "mixed"):
-        return _mixed_arms(design, cluster, first_block, first_block + count)
+    if design.coin in ("staged", "mixed") or design.is_shaken:
+        own = _mixed_arms(design, cluster, first_block, first_block + count)
+        return own.translate(_LOW_BIT[cluster in design.second_half])
 
     index = design.match_of[cluster]
     leader = "" if design.coin == "fleet" else design.matches[index][0]
@@ -246,7 +352,7 @@ def arms(design: Design, cluster: str, first_block: int, count: int) -> bytes:
     hold, end = design.hold_blocks, first_block + count
     for held in held_rounds(design, index, first_block, end):
         arm = _LOW_BIT[side][_draw(design, f"hold/{leader}", held, 1)[0]]
-        _hold(result, 2 * held * hold - first_block, hold, arm)
+        _hold(result, 2 * held * hold - first_block, hold, hold, arm)
     return bytes(result)
 
 
@@ -265,21 +371,22 @@ def _mixed_arms(design: Design, cluster: str, first_block: int, end_block: int) 
         result[ramp : ramp + 2] = bytes(2)
     result = result[first_block % 2 :][: end_block - first_block]
 
-    for number, start, hold in design.rounds(first_block, end_block):
+    for number, start, hold, after in design.rounds(first_block, end_block):
         whole = _is_fleet_round(design, number)
         stream, side = ("hold/", _LOW_BIT[0]) if whole else (f"hold/{leader}", as_match)
-        _hold(result, start - first_block, hold, side[_draw(design, stream, number, 1)[0]])
+        first_arm = 1 if hold > after else side[_draw(design, stream, number, 1)[0]]
+        _hold(result, start - first_block, hold, after, first_arm)
     return bytes(result)
 
 
 def on_fleet_toss(design: Design, first_block: int, end_block: int) -> list[bool]:
     """For each block, whether one toss decided every cluster's arm."""
-    if design.coin not in ("staged", "mixed"):
+    if design.coin not in ("staged", "mixed") and not design.is_shaken:
         return [design.coin == "fleet"] * (end_block - first_block)
     matched = set(_matched_pairs(design, first_block // 2, (end_block + 1) // 2))
     flags = [block // 2 not in matched for block in range(first_block, end_block)]
-    for number, start, hold in design.rounds(first_block, end_block):
-        low, high = max(start - first_block, 0), min(start - first_block + 2 * hold, len(flags))
+    for number, start, hold, after in design.rounds(first_block, end_block):
+        low, high = max(start - first_block, 0), min(start - first_block + hold + after, len(flags))
         flags[low:high] = [_is_fleet_round(design, number)] * (high - low)
     return flags
 
@@ -288,7 +395,7 @@ def _matched_pairs(design: Design, first_pair: int, end_pair: int) -> tuple[int,
     if design.coin == "mixed":
         return _rotating_pairs(first_pair, end_pair)
     second = design.ramp_block // 2 + 1
-    return (second,) * (first_pair <= second < end_pair)
+    return (second,) * (first_pair <= second < end_pair and design.coin == "staged")
 
 
 @lru_cache(maxsize=16)
@@ -301,13 +408,13 @@ def _rotating_pairs(first_pair: int, end_pair: int) -> tuple[int, ...]:
 
 
 def _is_fleet_round(design: Design, number: int) -> bool:
-    return (design.coin == "staged" or number % 2 == 1) and not design.settles_in_washout
+    return (design.coin != "mixed" or number % 2 == 1) and not design.settles_in_washout
 
 
-def _hold(result: bytearray, start: int, hold: int, first_arm: int) -> None:
+def _hold(result: bytearray, start: int, hold: int, after: int, first_arm: int) -> None:
     """Write the part of a round that falls inside `result`."""
     for half in (0, 1):
-        low, high = max(start + half * hold, 0), min(start + (half + 1) * hold, len(result))
+        low, high = max(start + half * hold, 0), min(start + hold + half * after, len(result))
         if low < high:
             result[low:high] = bytes([first_arm ^ half]) * (high - low)
 

@@ -13,12 +13,26 @@ import msgspec
 
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
+from switchback.schedule import candidates
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.experiment import MIN_PAIRS, MINUTE_US, Experiment
 from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.grants import frozen, lease_us
+from switchback.schedule.implied import without_implied
 from switchback.schedule.rules import check_counters, check_sealing_rate, refuse, with_like_arms
-from switchback.schedule.versions import HaltingVerdict, History, Loss, SetAside, Suspension, Trip, Version
+from switchback.schedule.screen import Step
+from switchback.schedule.versions import (
+    Gap,
+    GapCause,
+    HaltingVerdict,
+    History,
+    Loss,
+    SetAside,
+    Suspension,
+    Trip,
+    Version,
+)
+from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.limits import MAX_EXPERIMENTS
 
 START_MARGIN_US = SECOND_US // 2
@@ -89,7 +103,7 @@ def create(
     check_sealing_rate(experiment)
     check_counters(experiment)
     _check_start(experiment, now_us)
-    return _admitted(histories, History.begin(experiment, now_us, author, request), now_us)
+    return _admitted(histories, History.begin(candidates.opened(experiment), now_us, author, request), now_us)
 
 
 def edit(
@@ -113,9 +127,22 @@ def edit(
         _check_frozen_part(history, experiment, now_us)
     before = stored.experiment
     _check_set_asides(stored, experiment)
-    same = _arms(before) == _arms(experiment) and before.coin == experiment.coin
+    same = before.settings_key == experiment.settings_key and before.coin == experiment.coin
     experiment = _with_ramp_at(experiment, before.ramp_block if same else history.horizon)
+    experiment = (
+        candidates.continued(before, experiment) if history.horizon else candidates.opened(experiment)
+    )
     return _admitted(histories, history.extended(experiment, now_us, author, request), now_us)
+
+
+def take_step(stored: History, taken: int, step: Step, now_us: int) -> History:
+    """A screen's next step, from the horizon on. Nothing changes if another has followed those `taken`."""
+    history, experiment = frozen(stored, now_us), stored.experiment
+    is_next = experiment.screen and len(experiment.screen.steps) == taken
+    if not is_next or stored.state(now_us) != "running" or history.horizon == experiment.blocks:
+        return stored
+    step = msgspec.structs.replace(step, first_block=history.horizon)
+    return history.extended(candidates.stepped(experiment, step), now_us, "switchback")
 
 
 def halt(
@@ -125,6 +152,7 @@ def halt(
     trip: Trip | None = None,
     asked_us: int | None = None,
     verdict: HaltingVerdict | None = None,
+    reason: str = "",
 ) -> History:
     """A halt that had to wait for a quorum since `asked_us` is recorded even after the end."""
     if history.halted_us is not None:
@@ -135,7 +163,13 @@ def halt(
         )
     stopped_us = asked_us if asked_us and asked_us < now_us - SECOND_US else None
     return msgspec.structs.replace(
-        history, halted_us=now_us, halted_by=author, stopped_us=stopped_us, trip=trip, halting_verdict=verdict
+        history,
+        halted_us=now_us,
+        halted_by=author,
+        halt_reason=reason,
+        stopped_us=stopped_us,
+        trip=trip,
+        halting_verdict=verdict,
     )
 
 
@@ -145,6 +179,17 @@ def jump_ahead(history: History, from_us: int, to_us: int) -> History:
     if history.repeated_from_us is None and (is_live or history.may_lag(from_us)):
         return msgspec.structs.replace(history, jump_leases_end_us=to_us + history.longest_lease_us)
     return history
+
+
+def halt_reason(text: str) -> str:
+    """One line of it. No text is refused, since that would leave the treatment on."""
+    return " ".join(text.split())[:MAX_REASON_CHARACTERS]
+
+
+def unchanged(history: History, experiment: Experiment) -> Change | None:
+    """The answer, if its latest version says this already."""
+    same = _say_the_same(history.experiment, _with_usable_arms(experiment, history))
+    return Change.of(history.versions[-1], changed=False) if same else None
 
 
 def suspend(history: History, read: Sequence[Suspension], new: Sequence[Suspension]) -> History:
@@ -232,6 +277,61 @@ def end_by_restore(history: History, first_unsealed: Mapping[str, int], now_us: 
     return msgspec.structs.replace(ended, halted_us=min([ended.halted_us, *starts_us]), loss=loss)
 
 
+def resume(histories: Mapping[str, History], stopped: History, now_us: int, author: str) -> History:
+    """Go on after a restore. The lost history may have made any edit, so its leases must have ended."""
+    name, grid, loss = stopped.name, stopped.experiment, stopped.loss
+    if stopped.is_halted_for_good:
+        raise InputError(f"{name} was halted, which is final. Create an experiment with a new name.")
+    if stopped.state(now_us) == "finished" or (loss and _gap_end(grid, now_us) == grid.blocks):
+        raise InputError(f"{name} has no pair of blocks left to run. Create an experiment with a new name.")
+    if loss is None:
+        return stopped
+    if now_us < loss.leases_end_us:
+        raise InputError(
+            f"Nodes may follow grants from before the restore until {format_instant(loss.leases_end_us)}. "
+            f"Resume {name} after that."
+        )
+    horizon = max(_gap_end(grid, now_us), stopped.versions[-1].first_block)
+    running = msgspec.structs.replace(stopped, halted_us=None, loss=None, horizon=horizon)
+    first_unsealed = dict.fromkeys(running.clusters(), stopped.blocks) | loss.first_blocks
+    return _admitted(histories, with_gap(running, first_unsealed, "restore", now_us, author), now_us)[0]
+
+
+def with_gap(
+    history: History,
+    first_unsealed: Mapping[str, int],
+    cause: GapCause,
+    now_us: int,
+    author: str,
+) -> History:
+    """Those clusters lose their blocks from there on, up to the next pair that nodes can run whole."""
+    end = min(_gap_end(history.experiment, now_us), history.blocks + history.blocks % 2)
+    found = _first_unsealed_blocks(history, first_unsealed)
+    firsts = {cluster: first for cluster, first in found.items() if cluster in first_unsealed and first < end}
+    if history.loss or not firsts:
+        return history
+    gap = Gap(cause=cause, first_blocks=firsts, end_block=end, created_us=now_us, author=author)
+    return msgspec.structs.replace(history, gaps=(*history.gaps, gap), horizon=max(history.horizon, end))
+
+
+def with_rollback(history: History, cluster: str, first_unsealed: int, noted_us: int) -> History:
+    """The cluster loses its blocks from there on, in the one gap of the rollback that was noted then."""
+    if history.is_lost(cluster, first_unsealed):
+        return history
+    lost = with_gap(history, {cluster: first_unsealed}, "rollback", noted_us, "")
+    if len(lost.gaps) > max(1, len(history.gaps)):
+        *earlier, last, new = lost.gaps
+        if msgspec.structs.replace(last, first_blocks=new.first_blocks) == new:
+            joined = msgspec.structs.replace(new, first_blocks=last.first_blocks | new.first_blocks)
+            return msgspec.structs.replace(lost, gaps=(*earlier, joined))
+    return lost
+
+
+def _gap_end(grid: Experiment, now_us: int) -> int:
+    begun = grid.blocks_before(now_us + NEWBORN_WAIT_US)
+    return begun + begun % 2
+
+
 def _first_unsealed_blocks(history: History, first_unsealed: Mapping[str, int]) -> dict[str, int]:
     """By cluster, for those that have any."""
     first_blocks: dict[str, int] = {}
@@ -244,13 +344,9 @@ def _first_unsealed_blocks(history: History, first_unsealed: Mapping[str, int]) 
 
 def _with_usable_arms(experiment: Experiment, stored: History | None) -> Experiment:
     """Arms that are already stored stay as they are."""
-    return (
-        experiment if stored and _arms(stored.experiment) == _arms(experiment) else with_like_arms(experiment)
-    )
-
-
-def _arms(experiment: Experiment) -> bytes:
-    return msgspec.json.encode((experiment.control, experiment.treatment), order="sorted")
+    experiment = candidates.as_written(experiment)
+    is_stored = stored and stored.experiment.settings_key == experiment.settings_key
+    return experiment if is_stored else with_like_arms(experiment)
 
 
 def _with_ramp_at(experiment: Experiment, block: int) -> Experiment:
@@ -258,7 +354,9 @@ def _with_ramp_at(experiment: Experiment, block: int) -> Experiment:
 
 
 def _say_the_same(stored: Experiment, given: Experiment) -> bool:
-    """Where the ramp begins is the servers' to say."""
+    """Where the ramp begins is the servers' to say, and so are the layout, a screen and what is implied."""
+    stored = without_implied(candidates.as_written(stored))
+    given = msgspec.structs.replace(without_implied(given), layout=stored.layout)
     return stored.canonical() == _with_ramp_at(given, stored.ramp_block).canonical()
 
 
@@ -323,7 +421,9 @@ def _check_frozen_part(history: History, new: Experiment, now_us: int) -> None:
 
 
 def _admitted(histories: Mapping[str, History], history: History, now_us: int) -> tuple[History, Change]:
-    if len(history.versions) > MAX_VERSIONS or len(history.encode()) > MAX_HISTORY_BYTES:
+    steps_left = len(history.experiment.arms) * history.experiment.is_screening
+    size_bytes = len(history.encode()) + steps_left * len(history.experiment.canonical())
+    if len(history.versions) + steps_left > MAX_VERSIONS or size_bytes > MAX_HISTORY_BYTES:
         raise InputError(
             f"The history of {history.name} is full: it holds {MAX_VERSIONS} versions or "
             f"{MAX_HISTORY_BYTES:,} bytes. Let it finish, or halt it and create a new experiment."
@@ -381,7 +481,7 @@ def _made_differently(one: Experiment, other: Experiment) -> str | None:
         {rule.metric: (rule.series, rule.per, rule.scale, rule.unit) for rule in each.series_rules}
         for each in (one, other)
     )
-    shared = {*one.recorded_metrics} & {*other.recorded_metrics}
+    shared = {*one.expected_metrics} & {*other.expected_metrics}
     return min((name for name in shared if ours.get(name) != theirs.get(name)), default=None)
 
 

@@ -7,14 +7,17 @@ the JSON while it has its default, except for those of the first release, which 
 import copy
 import math
 import re
+from collections.abc import Callable
 from decimal import Decimal
+from functools import partial
 from typing import Any, Literal, TypeVar
 
 import msgspec
 
 from switchback.clock import SECOND_US
-from switchback.schedule.assignment import Coin, Design
+from switchback.schedule.assignment import NEWEST_LAYOUT, Coin, Design, Layout, arms
 from switchback.schedule.plan import slice_edges_us
+from switchback.schedule.screen import Screen, Turns
 from switchback.wire.limits import MAX_LABEL_CHARACTERS, guard_us_of
 from switchback.wire.rounding import EXACT_BITS
 from switchback.wire.series import SeriesRule
@@ -45,7 +48,9 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     """The same as a percentage of control's value. A metric has at most one of the two."""
     unit: str = ""
     ratio: tuple[str, str] | None = None
-    """If set, nodes do not record this metric. It is the sum of the first name over the sum of the second."""
+    """If set, nodes do not record this metric. It is the sum of the first name over the sum of the second.
+
+    For a gauge over a counter, these are the names that `parts_over_time` gives."""
     halt_above: float | None = None
     halt_below: float | None = None
     precision_percent: float | None = None
@@ -56,14 +61,16 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     """The series that count the measurements, unless `series` is a histogram, which counts its own."""
     scale: float | None = None
     gauge: Literal["mean", "sum"] | None = None
-    """If set, `series` is a gauge. This says how a cluster's sources are combined at each instant."""
+    """If set, `series` is a gauge. This says how a cluster's series are combined at each instant."""
     counter: Literal["added", "observed"] | None = None
     """Whether its counters begin at 0, or may bring a past. With none, a first value is only a baseline."""
+    implied: bool = False
+    """The file does not list it, and nodes need not record it. See `schedule.implied`."""
 
     @property
     def series_unit(self) -> str:
-        """That to which agents convert its series. Any other metric's values are left as they are."""
-        return self.unit if self.series else ""
+        """That to which agents convert its series. A gauge over a counter is left as it is."""
+        return self.unit if self.series and not self.ratio else ""
 
     @property
     def rate_unit(self) -> str | None:
@@ -73,7 +80,7 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     def unmatched_name(self, name: str) -> str:
         """The metric that marks a ratio's measurements from a source that lacked one of its series."""
         marker = f"{name}.unmatched"
-        return marker if self.per and len(marker) <= MAX_LABEL_CHARACTERS else ""
+        return marker if self.per and not self.gauge and len(marker) <= MAX_LABEL_CHARACTERS else ""
 
     def edge_names(self, name: str) -> tuple[str, str] | None:
         """The metrics that bound each value, if this one's quantiles come from a source's buckets."""
@@ -89,6 +96,11 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     def margin_at(self, control: float) -> float | None:
         """The margin in the metric's units, however it was given, where control has this value."""
         return self.margin if self.margin_percent is None else abs(control) * self.margin_percent / 100
+
+
+def parts_over_time(name: str, denominator: str = "") -> tuple[str, str]:
+    """Of a gauge over a counter. Each is a metric of its own, so they may come from different sources."""
+    return f"{name}.gauge", denominator or f"{name}.per"
 
 
 def split_quantile(name: str) -> tuple[str, float | None]:
@@ -129,6 +141,46 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The labels to break the effect down by, each with the values that get a row of their own."""
     ramp_block: int = 0
     """Where the staged coin's schedule begins. The servers move it to any edit of the arms or the coin."""
+    layout: Layout = 1
+    """Of its holds. The servers choose it, and change it only where they move the ramp."""
+    candidates: dict[str, dict[str, Any]] = {}
+    """Each one's settings. `treatment` is then empty, until the servers give it the winner's."""
+    keep: tuple[str, ...] = ()
+    """The candidates that warm slowly, and are not dropped on short blocks for trailing."""
+    screen: Screen | None = None
+    """The servers set it, in an experiment with candidates."""
+    unguarded: tuple[str, ...] = ()
+    """The implied guardrails that the file turns off."""
+    may_evict: bool = False
+    """The user's word that an arm may evict keys that control would keep."""
+
+    @property
+    def is_screening(self) -> bool:
+        return self.screen is not None and len(self.screen.steps[-1].running) > 1
+
+    @property
+    def winner(self) -> str | None:
+        return self.screen.steps[-1].running[0] if self.screen and not self.is_screening else None
+
+    @property
+    def treatments(self) -> dict[str, dict[str, Any]]:
+        """The settings of each arm in the file but control."""
+        return self.candidates or {"treatment": self.treatment}
+
+    @property
+    def arms(self) -> dict[str, dict[str, Any]]:
+        """The settings of each arm that this version runs, in the order of their numbers."""
+        names = self.screen.steps[-1].running if self.screen else self.treatments
+        return {"control": self.control} | {name: self.treatments[name] for name in names}
+
+    def assignment(self, design: Design | None = None) -> Callable[[str, int, int], bytes]:
+        """Gives a cluster's arms, from a first block and a count. `design` spares working it out again."""
+        if self.screen is None or self.winner:
+            return partial(arms, design or self.design)
+        ranked = sorted(self.weights, key=lambda cluster: (-self.weights[cluster], cluster))
+        return Turns(
+            self.name, self.seed, {name: at for at, name in enumerate(ranked)}, self.screen.steps[-1]
+        ).arms
 
     @property
     def primary_metric(self) -> str:
@@ -149,6 +201,12 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         return tuple(sorted({name for names in (*parts, *edges, markers) for name in names}))
 
     @property
+    def expected_metrics(self) -> tuple[str, ...]:
+        """The recorded metrics whose absence is a fault."""
+        implied = {name for name, metric in self.metrics.items() if metric.implied}
+        return tuple(name for name in self.recorded_metrics if name not in implied)
+
+    @property
     def tick_us(self) -> int:
         """How often a gauge is measured. There are few choices, so that most experiments can share one."""
         kept_us = self.block_us - self.washout_us
@@ -156,19 +214,25 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     @property
     def series_rules(self) -> tuple[SeriesRule, ...]:
-        labels = tuple(sorted(self.labels.items()))
-        return tuple(
+        labels, tick_us = tuple(sorted(self.labels.items())), self.tick_us
+        counts = tuple(
+            SeriesRule(each.ratio[1], "", each.per, 1.0, None, counter=each.counter or "", spread_us=tick_us)
+            for each in self.metrics.values()
+            if each.ratio and each.per
+        )
+        return counts + tuple(
             SeriesRule(
-                name,
+                metric.ratio[0] if metric.ratio else name,
                 metric.series,
-                metric.per,
+                "" if metric.gauge else metric.per,
                 metric.scale or 1.0,
                 metric.edge_names(name),
                 () if metric.gauge else labels,
-                self.tick_us if metric.gauge else 0,
+                tick_us if metric.gauge else 0,
                 "" if (marker := metric.unmatched_name(name)) in self.metrics else marker,
                 metric.counter or "",
                 metric.series_unit,
+                is_mean=metric.gauge == "mean",
             )
             for name, metric in self.metrics.items()
             if metric.series
@@ -201,7 +265,13 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             washout_us=self.washout_us,
             settles_within_us=self.settles_within_us,
             ramp_block=self.ramp_block,
+            layout=self.layout,
         )
+
+    def newly_laid_out(self) -> "Experiment":
+        """With the newest layout, unless that gives the same arms as the first."""
+        newest = msgspec.structs.replace(self, layout=NEWEST_LAYOUT)
+        return newest if newest.design.is_shaken else msgspec.structs.replace(self, layout=1)
 
     @property
     def guard_us(self) -> int:
@@ -217,18 +287,21 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         return self.start_of(self.blocks)
 
     @property
-    def arms(self) -> bytes:
-        """Equal exactly when two versions compare the same settings."""
-        return msgspec.json.encode((self.control, self.treatment), order="sorted")
+    def settings_key(self) -> bytes:
+        """Equal exactly when two versions' files give the same settings, to control and to each other arm."""
+        return msgspec.json.encode((self.control, self.treatments), order="sorted")
 
     @property
     def driven_settings(self) -> set[str]:
-        return {*self.control, *self.treatment}
+        return set(self.control).union(*self.treatments.values())
 
     @property
     def changed_settings(self) -> list[str]:
         """Those that something must apply, or else treatment is not what the file says."""
-        return sorted(name for name, value in self.treatment.items() if self.control.get(name) != value)
+        _, *others = self.arms.values()
+        return sorted(
+            {name for its in others for name, value in its.items() if self.control.get(name) != value}
+        )
 
     def start_of(self, block: int) -> int:
         return self.start_us + block * self.block_us

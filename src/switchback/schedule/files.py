@@ -1,10 +1,11 @@
 """Reads an experiment file. Every error names the file, the field, the cause and the fix."""
 
+import difflib
 import re
 import tomllib
 from collections import Counter
 from collections.abc import Collection
-from datetime import date, datetime, time
+from datetime import UTC, date, datetime, time
 from typing import Any, NamedTuple, TypeVar, get_args
 
 import msgspec
@@ -20,17 +21,18 @@ from switchback.schedule.experiment import (
     MINUTE_US,
     Experiment,
     Metric,
+    parts_over_time,
     split_quantile,
 )
+from switchback.schedule.implied import IMPLIED
 from switchback.schedule.rules import refuse, suggestion
 
 MAX_FILE_BYTES = 512 << 10
 DEFAULT_BLOCK_US = 60 * MINUTE_US
-ARMS = ("control", "treatment")
 EXAMPLES = {
     "name": 'name = "eviction"',
     "clusters": 'clusters = ["cache-01", "cache-02"]',
-    "start": "start = 2027-02-01T00:00:00Z",
+    "start": 'start = 2027-02-01T00:00:00Z, or start = "now"',
     "block": 'block = "20m"',
     "washout": 'washout = "5m"',
     "duration": 'duration = "14d"',
@@ -42,7 +44,9 @@ EXAMPLES = {
     "hold": 'hold = "12h"',
     "settles_within": 'settles_within = "2m"',
     "keep_raw": 'keep_raw = "2d"',
+    "keep": 'keep = ["lfu"]',
     "auto_halt": "auto_halt = false",
+    "may_evict": "may_evict = true",
     "webhook": 'webhook = "https://alerts.example.com/switchback"',
     "arms": '[arms], then control = { policy = "allkeys-lru" } and treatment = { policy = "allkeys-lfu" }',
     "metrics": '[metrics], then latency_ms = { better = "lower" }',
@@ -87,6 +91,8 @@ class ExperimentFile(NamedTuple):
     """For the user, on what may surprise them."""
     webhook: str
     names_coin: bool
+    starts_now: bool
+    """The servers then choose the start, and that of `experiment` is only this machine's present."""
 
 
 def parse_experiment(content: bytes, source: str) -> ExperimentFile:
@@ -102,7 +108,11 @@ def parse_experiment(content: bytes, source: str) -> ExperimentFile:
     except InputError as error:
         raise InputError(f"{source}: {error}") from error
     return ExperimentFile(
-        experiment, _notes(experiment, _duration_us(fields, "duration")), webhook, "coin" in fields
+        experiment,
+        _notes(experiment, _duration_us(fields, "duration")),
+        webhook,
+        "coin" in fields,
+        _is_now(fields["start"]),
     )
 
 
@@ -141,10 +151,12 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
             f"{format_duration(duration_us)} is less than one pair of blocks "
             f"({format_duration(2 * block_us)}). Lengthen `duration` or shorten `block`.",
         )
-    control, treatment = _arms(_typed("arms", fields.get("arms", {}), dict))
+    control, others = _arms(_typed("arms", fields.get("arms", {}), dict))
+    has_two_arms = others.keys() == {"treatment"}
     primary = _typed("primary", fields["primary"], str)
     tables = _typed("metrics", fields["metrics"], dict)
-    metrics = {name: _metric(f"metrics.{name}", table) for name, table in tables.items()}
+    unguarded = tuple(name for name in IMPLIED if tables.get(name) is False)
+    metrics = {name: _metric(f"metrics.{name}", tables[name]) for name in tables if name not in unguarded}
     return Experiment(
         name=_typed("name", fields["name"], str),
         weights=_weights(fields["clusters"]),
@@ -156,15 +168,21 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
         primary=primary,
         metrics=_with_primary_quantile(metrics, primary),
         control=control,
-        treatment=treatment,
+        treatment=others["treatment"] if has_two_arms else {},
+        candidates={} if has_two_arms else others,
+        keep=tuple(
+            sorted({_typed("keep", name, str) for name in _typed("keep", fields.get("keep", []), list)})
+        ),
         lease_us=_duration_us(fields, "lease", DEFAULT_LEASE_US),
         missing_after_us=_duration_us(fields, "missing_after", DEFAULT_MISSING_AFTER_US),
         coin=_choice("coin", fields.get("coin", DEFAULT_COIN), get_args(Coin)),
         hold_us=_hold_us(fields),
         settles_within_us=_duration_us(fields, "settles_within") if "settles_within" in fields else None,
         auto_halt=_typed("auto_halt", fields.get("auto_halt", True), bool),
-        keep_raw_us=_duration_us(fields, "keep_raw") if "keep_raw" in fields else None,
+        keep_raw_us=_keep_raw_us(fields),
         labels=_labels(_typed("labels", fields.get("labels", {}), dict)),
+        unguarded=unguarded,
+        may_evict=_typed("may_evict", fields.get("may_evict", False), bool),
     )
 
 
@@ -256,7 +274,25 @@ def _hold_us(fields: dict[str, Any]) -> int | None:
     return 0 if str(fields["hold"]).lower() == "none" else _duration_us(fields, "hold")
 
 
+def _keep_raw_us(fields: dict[str, Any]) -> int | None:
+    if "keep_raw" not in fields:
+        return None
+    if number := re.fullmatch(r"\s*([0-9.]+)\s*m\s*", str(fields["keep_raw"])):
+        raise refuse(
+            "keep_raw",
+            f"{number[1]}m could mean minutes or months, and raw measurements are deleted for good. "
+            f'Write "{number[1]}min" for minutes, or give days, such as "180d" for six months.',
+        )
+    return _duration_us(fields, "keep_raw")
+
+
+def _is_now(value: Any) -> bool:
+    return str(value).strip().lower() == "now"
+
+
 def _start_us(value: Any) -> int:
+    if _is_now(value):
+        return instant_us(datetime.now(UTC).replace(microsecond=0))
     if isinstance(value, str):
         try:
             value = datetime.fromisoformat(value.strip().upper())
@@ -289,12 +325,21 @@ def _weights(value: Any) -> dict[str, float]:
     return dict.fromkeys(names, 1.0)
 
 
-def _arms(table: dict[str, Any]) -> list[dict[str, Any]]:
-    _check_known("arms.", table, ARMS)
-    for arm in ARMS:
-        if table and arm not in table:
-            raise refuse(f"arms.{arm}", f"it is missing. Add its settings, or {arm} = {{}} if it has none.")
-    return [_typed(f"arms.{arm}", table.get(arm, {}), dict, f'{arm} = {{ policy = "..." }}') for arm in ARMS]
+def _arms(table: dict[str, Any]) -> tuple[dict[str, Any], dict[str, dict[str, Any]]]:
+    """Control's settings, and each other arm's."""
+    if lacking := "control" if "control" not in table else "treatment" if len(table) == 1 else "":
+        if not table:
+            return {}, {"treatment": {}}
+        raise refuse(
+            f"arms.{lacking}", f"it is missing. Add its settings, or {lacking} = {{}} if it has none."
+        )
+    if len(table) == 2 and difflib.get_close_matches("treatment", map(str.lower, table), cutoff=0.85):
+        _check_known("arms.", table, ("control", "treatment"))  # An app would never match a misspelt name.
+    arms = {
+        arm: _typed(f"arms.{arm}", table[arm], dict, f'{arm[:64]} = {{ policy = "..." }}')
+        for arm in sorted(table)
+    }
+    return arms.pop("control"), arms
 
 
 def _labels(table: dict[str, Any]) -> dict[str, tuple[str, ...]]:
@@ -332,16 +377,20 @@ def _metric(field: str, value: Any) -> Metric:
         return _typed(f"{field}.{key}", table.get(key, ""), str, METRIC_EXAMPLES[key])
 
     absent = [key for key in ("numerator", "denominator") if key not in table]
-    if len(absent) == 1:
+    is_over_time = "gauge" in table and "numerator" in absent and bool(text("per") or text("denominator"))
+    if len(absent) == 1 and not is_over_time:
         raise refuse(f"{field}.{absent[0]}", f"a ratio needs it too. Add it: {METRIC_EXAMPLES[absent[0]]}")
     percents = {key: _percent(table.get(key)) for key in ("halt_above", "halt_below")}
+    ratio = None if absent else (text("numerator"), text("denominator"))
+    if is_over_time:
+        ratio = parts_over_time(field.removeprefix("metrics."), text("denominator"))
     metric = Metric(
         better=_choice(f"{field}.better", table["better"], ("lower", "higher")),
         quantiles=tuple(sorted({_number(f"{field}.quantiles", q, example) for q in quantiles})),
         margin=number("margin") if percent is None else None,
         margin_percent=percent,
         unit=text("unit"),
-        ratio=None if absent else (text("numerator"), text("denominator")),
+        ratio=ratio,
         precision_percent=precision,
         series=text("series"),
         per=text("per"),

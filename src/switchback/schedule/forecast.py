@@ -78,7 +78,9 @@ class DiskForecast(msgspec.Struct, frozen=True, kw_only=True):
 class _Run(NamedTuple):
     from_us: int
     to_us: int
-    experiment: Experiment
+    keep_us: float
+    kept_bits: dict[str, int]
+    """Worked out once, and not for each shard, since a server's heartbeat waits for its forecast."""
 
 
 class _Stretch(NamedTuple):
@@ -94,8 +96,9 @@ def forecast(
     for history in histories:
         grid = history.experiment
         for version, blocks in history.spans():
-            run = _Run(grid.start_of(blocks.start), grid.start_of(blocks.stop), version.experiment)
-            if now_us < run.to_us + _keep_us(run.experiment, disks) < math.inf or now_us < run.to_us:
+            edges_us = grid.start_of(blocks.start), grid.start_of(blocks.stop)
+            run = _Run(*edges_us, _keep_us(version.experiment, disks), version.experiment.kept_bits)
+            if now_us < run.to_us + run.keep_us < math.inf or now_us < run.to_us:
                 for cluster in version.experiment.weights:
                     runs[cluster].append(run)
     rates: defaultdict[_Stretch, float] = defaultdict(float)
@@ -137,11 +140,11 @@ def _keep_us(experiment: Experiment, disks: Disks) -> float:
 
 def _stretches(runs: Sequence[_Run], disks: Disks) -> Iterator[tuple[_Stretch, dict[str, int]]]:
     for from_us, to_us in pairwise(sorted({edge_us for run in runs for edge_us in run[:2]})):
-        if running := [run.experiment for run in runs if run.from_us <= from_us < run.to_us]:
+        if running := [run for run in runs if run.from_us <= from_us < run.to_us]:
             kept_bits: dict[str, int] = {}
-            for experiment in running:
-                kept_bits |= {n: max(bits, kept_bits.get(n, 0)) for n, bits in experiment.kept_bits.items()}
-            yield _Stretch(from_us, to_us, max(_keep_us(each, disks) for each in running)), kept_bits
+            for run in running:
+                kept_bits |= {n: max(bits, kept_bits.get(n, 0)) for n, bits in run.kept_bits.items()}
+            yield _Stretch(from_us, to_us, max(run.keep_us for run in running)), kept_bits
 
 
 def _written(rates: Mapping[_Stretch, float], from_us: float, to_us: float) -> float:

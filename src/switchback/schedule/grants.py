@@ -13,15 +13,15 @@ place of an expired one, so every node obeys a suspension and its end.
 """
 
 from collections.abc import Iterable
-from typing import Any
 
 import msgspec
 
 from switchback.clock import SECOND_US
-from switchback.schedule.assignment import arms
+from switchback.schedule.assignment import Design, held_rounds
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.versions import History, Version
-from switchback.wire.messages import ExperimentGrant, GrantedRun
+from switchback.schedule.thresholds import thresholds_of
+from switchback.schedule.versions import History
+from switchback.wire.messages import ExperimentGrant, GrantedRun, Threshold
 from switchback.wire.rounding import EXACT_BITS, Rounding, Use
 from switchback.wire.stamp import Arm
 
@@ -29,6 +29,7 @@ MAX_AHEAD_BLOCKS = 2048
 """The horizon covers a lease, or this many blocks if that is less."""
 MAX_GRANT_BLOCKS = 4096
 STRIDES_PER_LEASE = 8
+SHORTEST_SCREEN_LEASE_US = 20 * SECOND_US
 LOOK_BACK_US = 10 * SECOND_US
 """Grants keep blocks this long after they end, for nodes whose clock error reaches back into them."""
 ROUNDS_BACK_US = 3600 * SECOND_US
@@ -36,7 +37,12 @@ ROUNDS_BACK_US = 3600 * SECOND_US
 
 
 def lease_us(history: History, now_us: int) -> int:
-    return history.version_at(history.experiment.block_at(now_us)).experiment.lease_us
+    """A screen's step waits for the horizon, so a lease there lasts no longer than a round."""
+    experiment = history.version_at(history.experiment.block_at(now_us)).experiment
+    if not experiment.is_screening:
+        return experiment.lease_us
+    round_us = (len(experiment.candidates) + 1) * experiment.block_us
+    return min(experiment.lease_us, max(round_us, SHORTEST_SCREEN_LEASE_US))
 
 
 def frozen(history: History, now_us: int) -> History:
@@ -71,10 +77,19 @@ def rounding(histories: Iterable[History], cluster: str, now_us: int) -> Roundin
             held.block_us,
             held.washout_us,
             {name: bits for name, bits in held.kept_bits.items() if name in rounded},
+            held.name,
         )
         for from_us, to_us, held in spans
     )
     return Rounding(since_us, tuple(uses))
+
+
+def _holds(design: Design, cluster: str, blocks: range) -> tuple[tuple[int, int], ...]:
+    rounds = list(design.rounds(blocks.start, blocks.stop))
+    if rounds and design.coin in ("matched", "fleet") and not design.is_shaken:
+        own = held_rounds(design, design.match_of[cluster], blocks.start, blocks.stop)
+        rounds = [each for each in rounds if each.number in own]
+    return tuple(hold for r in rounds for hold in ((r.start, r.hold), (r.start + r.hold, r.second_hold)))
 
 
 class Schedule:
@@ -87,6 +102,10 @@ class Schedule:
         self.blocks = history.blocks
         self.granted_until_us = history.end_us + LOOK_BACK_US
         self._designs = {version.number: version.experiment.design for version, _ in history.spans()}
+        self._assignments = {
+            version.number: version.experiment.assignment(self._designs[version.number])
+            for version, _ in history.spans()
+        }
         self.end_blocks = {
             cluster: blocks.stop
             for version, blocks in history.spans()
@@ -95,30 +114,41 @@ class Schedule:
         """Every cluster that has a block, and the block after its last."""
         self._runs: dict[str, tuple[GrantedRun, ...]] = {}
         self._runs_from = 0
+        self._thresholds: dict[int, dict[str, tuple[Threshold, ...]]] = {}
 
     def runs(self, cluster: str, first_block: int, end_block: int) -> tuple[GrantedRun, ...]:
         """The cluster's blocks in [first_block, end_block), frozen or not."""
+        withdrawn = self.history.withdrawn(cluster)
         return tuple(
-            GrantedRun(
-                version.number,
-                blocks.start,
-                arms(self._designs[version.number], cluster, blocks.start, len(blocks)),
-                self._settings(version),
-                rules := version.experiment.series_rules,
-                version.experiment.washout_us if rules else 0,
+            self._unless_cancelled(
+                GrantedRun(
+                    version.number,
+                    blocks.start,
+                    self._assignments[version.number](cluster, blocks.start, len(blocks)),
+                    tuple(version.experiment.arms.values()),
+                    rules := version.experiment.series_rules,
+                    version.experiment.washout_us if rules else 0,
+                    missing_after_us=version.experiment.missing_after_us if rules else 0,
+                    holds=()
+                    if version.experiment.is_screening
+                    else _holds(self._designs[version.number], cluster, blocks),
+                    names=(names := tuple(version.experiment.arms) if version.experiment.candidates else ()),
+                    withdrawn=tuple(arm for arm, name in enumerate(names) if name in withdrawn),
+                    may_evict=version.experiment.may_evict,
+                )
             )
             for version, blocks in self.history.spans(first_block, end_block)
             if cluster in version.experiment.weights
         )
 
-    def _settings(self, version: Version) -> tuple[dict[str, Any], dict[str, Any]]:
+    def _unless_cancelled(self, run: GrantedRun) -> GrantedRun:
         """An edit that had not taken effect by a halt never does, so the control of that moment stays."""
         history = self.history
         if history.halted_us is not None:
             last = history.version_at(self._grid.block_at(history.stopped_us or history.halted_us))
-            if last.number < version.number:
-                return last.experiment.control, last.experiment.treatment
-        return version.experiment.control, version.experiment.treatment
+            if last.number < run.version:
+                return run.cancelled(tuple(last.experiment.arms.values()))
+        return run
 
     def grant(self, cluster: str, read_us: int) -> ExperimentGrant | None:
         """None once the cluster has no block left. The history was read no earlier than `read_us`."""
@@ -133,7 +163,7 @@ class Schedule:
             self._runs[cluster] = self.runs(cluster, self._runs_from, end)
         lease = lease_us(self.history, read_us)
         expires_us = read_us + lease if end == self.blocks else min(read_us + lease, grid.start_of(end))
-        suspended = any(each.covers(cluster) for each in self.history.suspended(read_us))
+        suspended = any(each.stops(cluster) for each in self.history.suspended(read_us))
         return ExperimentGrant(
             name=grid.name,
             start_us=grid.start_us,
@@ -143,7 +173,19 @@ class Schedule:
             halted=self.history.halted_us is not None,
             runs=self._runs[cluster],
             suspended=suspended,
+            unreported_us=self._unreported_us(cluster, read_us) if suspended else 0,
+            thresholds=self._thresholds_at(grid.block_at(read_us)).get(cluster, ()),
         )
+
+    def _unreported_us(self, cluster: str, read_us: int) -> int:
+        its = (each for each in self.history.suspended(read_us) if each.stops(cluster))
+        return min((each.from_us * (each.stage == "unreported") for each in its), default=0)
+
+    def _thresholds_at(self, block: int) -> dict[str, tuple[Threshold, ...]]:
+        version = self.history.version_at(block)
+        if version.number not in self._thresholds:
+            self._thresholds[version.number] = thresholds_of(self.history, version)
+        return self._thresholds[version.number]
 
     def plans(
         self, cluster: str, first_block: int, now_us: int, limit: int | None = None
@@ -162,6 +204,8 @@ class Schedule:
             for block, arm in enumerate(run.arms, run.first_block):
                 if len(plans) == limit:
                     return plans
+                if self.history.gaps and self.history.is_lost(cluster, block):
+                    continue
                 plans.append(
                     BlockPlan(
                         experiment=grid.name,

@@ -11,11 +11,12 @@ import msgspec
 
 from switchback.errors import InputError
 from switchback.schedule.durations import UNITS_US, format_duration
-from switchback.schedule.experiment import Experiment, Metric
+from switchback.schedule.experiment import Experiment, Metric, parts_over_time
+from switchback.schedule.implied import without_implied
 from switchback.schedule.plan import KEPT_SLICES
 from switchback.schedule.selectors import parse_selectors
 from switchback.wire import labels
-from switchback.wire.limits import MAX_LABEL_CHARACTERS, MAX_METRICS, NAME_PATTERN
+from switchback.wire.limits import MAX_CANDIDATES, MAX_LABEL_CHARACTERS, MAX_METRICS, NAME_PATTERN
 
 MAX_CLUSTERS = 2000
 MAX_BLOCKS = 1_000_000
@@ -76,7 +77,8 @@ def check(experiment: Experiment) -> None:
     _check_times(experiment)
     if not 0 <= experiment.seed < _INT64.stop:
         raise refuse("seed", "use a whole number from 0 to 2^63 - 1.")
-    for arm, settings in (("control", experiment.control), ("treatment", experiment.treatment)):
+    _check_candidates(experiment)
+    for arm, settings in (("control", experiment.control), *experiment.treatments.items()):
         _check_setting(f"arms.{arm}", settings, 0)
         if len(msgspec.json.encode(settings)) > MAX_SETTINGS_BYTES:
             raise refuse(
@@ -101,6 +103,21 @@ def check(experiment: Experiment) -> None:
     _ = experiment.design.hold_blocks  # Raises for a `hold` that does not fit.
 
 
+def _check_candidates(experiment: Experiment) -> None:
+    names = experiment.candidates
+    if len(names) > MAX_CANDIDATES:
+        raise refuse("arms", f"there are {len(names):,} beside control. List up to {MAX_CANDIDATES}.")
+    for name in names:
+        check_name("arms", name)
+        if name.lower() == "control":
+            raise refuse(f"arms.{name}", "a candidate needs another name than control's.")
+    if (names and experiment.treatment and not experiment.screen) or (experiment.screen and not names):
+        raise refuse("arms", "give either `treatment` or `candidates`.")
+    for name in experiment.keep:
+        if name not in names:
+            raise refuse("keep", f"{name[:160]!r} is not one of several candidates.{suggestion(name, names)}")
+
+
 def check_stored(experiment: Experiment) -> None:
     """Only what no release has admitted. A limit is for `create` and `edit`, and may change."""
     if not (
@@ -122,25 +139,30 @@ def with_like_arms(experiment: Experiment) -> Experiment:
 
     Apart from `check`, because a stored experiment that breaks this rule can still be edited.
     """
-    control, treatment = dict(experiment.control), dict(experiment.treatment)
-    for setting in sorted(control | treatment):
-        if setting not in control or setting not in treatment:
-            named, other = ("control", "treatment") if setting in control else ("treatment", "control")
-            raise refuse(
-                f"arms.{other}",
-                f"only {named} names the setting {setting[:160]!r}, so nothing would put it back when "
-                f"{other} begins, and a flag would have no value there. Give it a value in both arms.",
-            )
-        types = {type(control[setting]), type(treatment[setting])}
-        if types == {int, float}:
-            control[setting], treatment[setting] = float(control[setting]), float(treatment[setting])
-        elif len(types) > 1:
-            raise refuse(
-                f"arms.treatment.{setting}",
-                "its type differs from control's, so reading it as a flag would fail in one arm. "
-                "Use one type in both arms, such as text in quotes.",
-            )
-    return msgspec.structs.replace(experiment, control=control, treatment=treatment)
+    control, others = dict(experiment.control), {arm: dict(its) for arm, its in experiment.treatments.items()}
+    for setting in sorted(experiment.driven_settings):
+        for arm, own in others.items():
+            if (setting in control) != (setting in own):
+                named, other = ("control", arm) if setting in control else (arm, "control")
+                raise refuse(
+                    f"arms.{other}",
+                    f"{'' if experiment.candidates else 'only '}{named} names the setting {setting[:160]!r}, "
+                    f"so nothing would put it back when {other} begins, and a flag would have no value "
+                    "there. Give it a value in both arms.",
+                )
+        for arm, own in others.items():
+            if len(types := {type(control[setting]), type(own[setting])}) > 1 and types != {int, float}:
+                raise refuse(
+                    f"arms.{arm}.{setting}",
+                    "its type differs from control's, so reading it as a flag would fail in one arm. "
+                    "Use one type in both arms, such as text in quotes.",
+                )
+        if any(type(each[setting]) is float for each in (control, *others.values())):
+            for each in control, *others.values():
+                each[setting] = float(each[setting])
+    if experiment.candidates:
+        return msgspec.structs.replace(experiment, control=control, candidates=others)
+    return msgspec.structs.replace(experiment, control=control, treatment=others["treatment"])
 
 
 def check_counters(experiment: Experiment, stored: Experiment | None = None) -> None:
@@ -150,7 +172,9 @@ def check_counters(experiment: Experiment, stored: Experiment | None = None) -> 
         is_kept = old and (old.series, old.per, old.counter) == (metric.series, metric.per, None)
         if not metric.per or metric.counter or is_kept:
             continue
-        for selector in parse_selectors(metric.series) + parse_selectors(metric.per):
+        for selector in (() if metric.gauge else parse_selectors(metric.series)) + parse_selectors(
+            metric.per
+        ):
             if selector.name == selector.family:
                 raise refuse(
                     f"metrics.{name}.counter",
@@ -164,14 +188,14 @@ def check_sealing_rate(experiment: Experiment, stored: Experiment | None = None)
     """Apart from `check`, because a stored experiment may keep the rate that it has."""
 
     def least_block_us(of: Experiment) -> int:
-        return len(of.weights) * of.summaries * UNITS_US["s"] // MAX_SEALED_METRICS_PER_S
+        return len(of.weights) * without_implied(of).summaries * UNITS_US["s"] // MAX_SEALED_METRICS_PER_S
 
     needed_us = least_block_us(experiment)
     kept = stored and needed_us * stored.block_us <= least_block_us(stored) * experiment.block_us
     if experiment.block_us < needed_us and not kept:
         raise refuse(
             "block",
-            f"{len(experiment.weights):,} clusters would each seal {experiment.summaries} "
+            f"{len(experiment.weights):,} clusters would each seal {without_implied(experiment).summaries} "
             f"metrics every {format_duration(experiment.block_us)}, and slow every other experiment. "
             f"Use blocks of at least {format_duration(needed_us)}, or fewer clusters or metrics.",
         )
@@ -336,11 +360,13 @@ def _check_series(name: str, metrics: dict[str, Metric]) -> None:
             parse_selectors(text)
         except InputError as error:
             raise refuse(f"{field}.{key}", str(error)) from error
-    if metric.ratio:
+    if metric.ratio and not metric.gauge:
         raise refuse(f"{field}.series", "a ratio is made from two metrics. To divide series, use `per`.")
-    if metric.gauge and (metric.per or metric.quantiles):
-        raise refuse(f"{field}.gauge", "a gauge gives its mean over time. Remove `per` and `quantiles`.")
-    if metric.gauge and metric.counter:
+    if metric.gauge and metric.quantiles:
+        raise refuse(f"{field}.gauge", "a gauge gives its mean over time. Remove `quantiles`.")
+    if metric.gauge and (metric.per or metric.ratio):
+        _check_gauge_over_counter(name, metrics)
+    if metric.gauge and metric.counter and not metric.per:
         raise refuse(f"{field}.counter", "a gauge is no counter. Remove this.")
     if metric.gauge == "sum" and (metric.halt_above, metric.halt_below) != (None, None):
         raise refuse(
@@ -367,6 +393,21 @@ def _check_series(name: str, metrics: dict[str, Metric]) -> None:
     for edge in metric.edge_names(name) or ():
         if edge in metrics or len(edge) > MAX_LABEL_CHARACTERS:
             raise refuse(field, f"its buckets need the name {edge!r}, which is taken or too long. Rename it.")
+
+
+def _check_gauge_over_counter(name: str, metrics: dict[str, Metric]) -> None:
+    metric, field = metrics[name], f"metrics.{name}"
+    denominator = metric.ratio[1] if metric.ratio and not metric.per else ""
+    if metric.ratio != (parts := parts_over_time(name, denominator)):
+        raise refuse(
+            f"{field}.gauge", "divide a gauge by `per` or by `denominator`, and give no `numerator`."
+        )
+    if metric.gauge != "sum":
+        raise refuse(f"{field}.gauge", 'the count is of the whole cluster, so write gauge = "sum".')
+    if denominator in metrics and metrics[denominator].series:
+        raise refuse(f"{field}.denominator", "name a metric that nodes record. For a series, use `per`.")
+    if taken := {*parts} & metrics.keys() - {denominator}:
+        raise refuse(field, f"it needs the name {min(taken)!r}, which is taken. Rename it.")
 
 
 def _check_setting(field: str, value: Any, depth: int) -> None:

@@ -13,8 +13,8 @@ from typing import NamedTuple
 import msgspec
 
 from switchback.errors import InputError
+from switchback.wire.series import MAX_SELECTOR_CHARACTERS
 
-MAX_SELECTOR_CHARACTERS = 512
 NAME_LABEL = "__name__"
 _QUOTED = r""""(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'|`[^`]*`"""
 _TERM = re.compile(rf"""\s*([A-Za-z_:][\w:.]*)?\s*(?:\{{((?:[^"'`}}]|{_QUOTED})*)\}})?\s*(\+|\Z)""", re.ASCII)

@@ -17,6 +17,11 @@ from switchback.clock import SECOND_US
 from switchback.errors import FormatError
 from switchback.schedule.durations import format_instant
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.suspensions import GraveLevels
+from switchback.schedule.suspensions import Suspension as Suspension
+from switchback.schedule.suspensions import Trip as Trip
+from switchback.spans import Span, Spans, union
+from switchback.wire.stamp import Arm
 
 FORMAT = 1
 PLAIN_BYTES = 1_000_000
@@ -59,39 +64,19 @@ class Loss(msgspec.Struct, frozen=True, kw_only=True):
     """Of a halt that the backup already had."""
 
 
-class Trip(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """Why an experiment was suspended or halted itself. It rests on unsealed blocks, so it has no number."""
+GapCause = Literal["restore", "lost_segment", "rollback"]
 
-    metric: str
-    rule: Literal["halt_above", "halt_below", "twice_as_bad", "traffic_vanished"]
-    infinite: bool = False
-    """The rule judged the share of the metric's values that are infinite, or too large to be valid."""
-    lacks: Literal["", "values", "usual"] = ""
-    """What the watch needed in order to judge the metric. That suspends, and never halts."""
 
-    @property
-    def outlook(self) -> str:
-        """What becomes of a suspension for it."""
-        if self.lacks == "usual":
-            return "It then resumes."
-        if self.lacks == "values":
-            return (
-                "It is tried again from time to time. Record a value under both arms, or remove the metric."
-            )
-        return "The experiment halts itself if treatment is the cause, and otherwise resumes."
+class Gap(msgspec.Struct, frozen=True, kw_only=True):
+    """Blocks that will never be sealed, though the experiment goes on after them."""
 
-    def __str__(self) -> str:
-        if self.lacks == "values":
-            return f"{self.metric} had only `None` under treatment, so the harm watch could not judge it"
-        if self.lacks == "usual":
-            return f"the harm watch needs two minutes of control, to learn what is usual for {self.metric}"
-        if self.infinite:
-            return f"many values of {self.metric} were infinite under treatment"
-        if self.rule == "traffic_vanished":
-            return f"many requests that report {self.metric} vanished under treatment"
-        if self.rule == "twice_as_bad":
-            return f"{self.metric} was at least twice as bad under treatment"
-        return f"{self.metric} broke its `{self.rule}` limit under treatment"
+    cause: GapCause
+    first_blocks: dict[str, int]
+    """By cluster."""
+    end_block: int
+    """Even."""
+    created_us: int
+    author: str
 
 
 class HaltingVerdict(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -113,53 +98,6 @@ class HaltingVerdict(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
         if self.withheld:
             return "treatment measured clearly worse, though its verdict was `withheld`"
         return f"its verdict was `{self.verdict}`"
-
-
-class Suspension(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """Treatment is withdrawn from some clusters, to see whether harm goes with it. No arm changes.
-
-    It holds all that the harm watch has concluded, so that any server can carry on from it.
-    """
-
-    trip: Trip
-    from_us: int
-    until_us: int | None = None
-    """None while it is in force."""
-    clusters: tuple[str, ...] = ()
-    """Empty for all."""
-    witness: str
-    """The busiest cluster that showed the harm. The times below are its own."""
-    treated_us: int
-    """When its unbroken time on treatment began."""
-    harmed_us: int
-    """When the harm began."""
-    recovered_us: int | None = None
-    """When it ended, if it has."""
-    relapse_after_us: int | None = None
-    """If it then came back without treatment: how long it stayed away each time, on average."""
-    evidence: float = 0.0
-    """That treatment is the cause, with that of the suspensions before: see `analysis.halting.evidence`."""
-    suspect: bool = True
-    """False once the harm has been explained, or is too slight to stand in the way of a verdict."""
-    confounded: bool = False
-    """Another experiment's treatment was withdrawn too, so the recovery is no evidence."""
-
-    def covers(self, cluster: str) -> bool:
-        return not self.clusters or cluster in self.clusters
-
-    @property
-    def relapsed(self) -> bool:
-        return self.relapse_after_us is not None
-
-    @property
-    def where(self) -> str:
-        if len(self.clusters) > 3:
-            return f"{len(self.clusters):,} clusters"
-        return ", ".join(self.clusters) or "every cluster"
-
-    def __str__(self) -> str:
-        after = "" if self.recovered_us is None else ", and that ended once treatment was withdrawn"
-        return f"{self.trip} at {format_instant(self.harmed_us - self.harmed_us % SECOND_US)}{after}"
 
 
 class SetAside(msgspec.Struct, frozen=True, kw_only=True):
@@ -191,6 +129,8 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     """The first block that is not frozen. Even."""
     halted_us: int | None = None
     halted_by: str = ""
+    halt_reason: str = ""
+    """As whoever halted it gave it."""
     stopped_us: int | None = None
     """If the halt had to wait for a quorum: when it was asked for, and nodes began to run control."""
     loss: Loss | None = None
@@ -211,6 +151,9 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     """The latest edits of only the webhook, which make no version, each with the number of the one it met."""
     jump_leases_end_us: int = 0
     """If fleet time jumped ahead before it was over: when the last lease from before the jump runs out."""
+    gaps: tuple[Gap, ...] = ()
+    grave_levels: tuple[GraveLevels, ...] = ()
+    """They come from unsealed blocks, so the API leaves them out."""
 
     @classmethod
     def begin(cls, experiment: Experiment, now_us: int = 0, author: str = "", request: str = "") -> "History":
@@ -243,6 +186,15 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     def halted_itself(self) -> Trip | HaltingVerdict | None:
         """Why, if it did."""
         return self.trip or self.halting_verdict
+
+    @property
+    def can_resume(self) -> bool:
+        """Only a restore has stopped it. No command resumes it, and nodes are told that it is halted."""
+        return self.loss is not None and self.loss.halted_us is None
+
+    @property
+    def is_halted_for_good(self) -> bool:
+        return self.halted_us is not None and not self.can_resume
 
     @property
     def leases_end_us(self) -> int | None:
@@ -296,20 +248,53 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     def suspended(self, now_us: int) -> tuple[Suspension, ...]:
         """Those that are in force."""
         running = self.state(now_us) == "running"
-        return tuple(each for each in self.suspensions if running and each.until_us is None)
+        return tuple(each for each in self.bearing_suspensions if running and each.until_us is None)
+
+    @property
+    def bearing_suspensions(self) -> tuple[Suspension, ...]:
+        """Without those of candidates that have been dropped."""
+        names = {"", *self.experiment.arms}
+        return tuple(each for each in self.suspensions if each.candidate in names)
+
+    def withdrawn(self, cluster: str) -> set[str]:
+        """The candidates that are suspended there, whether or not they have been dropped since."""
+        own = (each for each in self.suspensions if each.candidate and each.until_us is None)
+        return {each.candidate for each in own if each.covers(cluster)}
+
+    @property
+    def harmful_candidates(self) -> set[str]:
+        return {each.candidate for each in self.suspensions if each.candidate and each.stage == "proven"}
+
+    def arm_name(self, version: int, arm: int) -> str:
+        """A stamp may name a version or an arm that this history lacks."""
+        names = list(self.versions[version - 1].experiment.arms) if 0 < version <= len(self.versions) else []
+        return names[arm] if arm < len(names) else Arm(arm).label
 
     def suspicion(self) -> Suspension | None:
         """The latest harm that treatment may have caused. Nothing may ship while there is one."""
-        return next((each for each in reversed(self.suspensions) if each.suspect), None)
+        return next((each for each in reversed(self.bearing_suspensions) if each.suspect), None)
+
+    def gaps_in(self, cluster: str) -> Spans:
+        """As spans of blocks."""
+        return union((gap.first_blocks.get(cluster, gap.end_block), gap.end_block) for gap in self.gaps)
+
+    def lost_pairs(self) -> set[int]:
+        """Those that a gap touches in any cluster."""
+        spans = ((min(gap.first_blocks.values()), gap.end_block) for gap in self.gaps)
+        return {block // 2 for span in spans for block in range(*span)}
+
+    def lost_in(self, cluster: str) -> Spans:
+        """The blocks that will never be sealed: its gaps, and all since a restore stopped the run."""
+        if self.loss is None or cluster not in self.loss.first_blocks:
+            return self.gaps_in(cluster)
+        return union(self.gaps_in(cluster), [(self.loss.first_blocks[cluster], self.blocks)])
 
     def is_lost(self, cluster: str, block: int) -> bool:
-        return self.loss is not None and block >= self.loss.first_blocks.get(cluster, block + 1)
+        return any(first <= block < end for first, end in self.lost_in(cluster))
 
-    def lost_span_us(self, cluster: str) -> tuple[int, int] | None:
-        """The start and the end of the cluster's lost blocks, if it has any."""
-        if self.loss is None or cluster not in self.loss.first_blocks:
-            return None
-        return self.experiment.start_of(self.loss.first_blocks[cluster]), self.end_us
+    def lost_spans_us(self, cluster: str) -> list[Span]:
+        start_of = self.experiment.start_of
+        return [(start_of(first), start_of(end)) for first, end in self.lost_in(cluster)]
 
     def version_at(self, block: int) -> Version:
         """The version that holds for a block. Before the start, that of block 0."""
@@ -327,8 +312,17 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
         """Every cluster that has a block."""
         return {cluster for version, _ in self.spans() for cluster in version.experiment.weights}
 
+    def named_clusters(self) -> Iterator[str]:
+        """Those of every version, whether or not it took effect."""
+        return (cluster for version in self.versions for cluster in version.experiment.weights)
+
     def clusters_at(self, block: int) -> list[str]:
         return sorted(self.version_at(block).experiment.weights)
+
+    def public(self) -> "History":
+        """Without its secret, and what comes from unsealed blocks."""
+        suspensions = tuple(each.public() for each in self.suspensions)
+        return msgspec.structs.replace(self, webhook="", suspensions=suspensions, grave_levels=())
 
     def encode(self) -> bytes:
         return msgspec.json.encode(self)

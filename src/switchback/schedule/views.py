@@ -7,11 +7,12 @@ import msgspec
 from switchback.errors import InputError, NotFoundError
 from switchback.schedule.grants import Schedule
 from switchback.schedule.rules import suggestion
-from switchback.schedule.versions import HaltingVerdict, History, Loss, State, Suspension, Trip, Version
+from switchback.schedule.versions import Gap, HaltingVerdict, History, Loss, State, Suspension, Trip, Version
 
 MAX_CELLS = 4_000_000
 """Clusters times blocks, in one answer."""
 _LETTERS = bytes.maketrans(b"\0\1", b"CT")
+_SCREEN_LETTERS = bytes.maketrans(bytes(range(9)), b"C12345678")
 
 
 class Summary(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,10 +39,15 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """If the harm watch halted it."""
     halting_verdict: HaltingVerdict | None = None
     """If its verdict did."""
+    halt_reason: str = ""
     planned_blocks: int = 0
     """As the experiment's file has it, whatever a halt did."""
     suspended: tuple[Suspension, ...] = ()
     """The suspensions that are in force."""
+    gaps: tuple[Gap, ...] = ()
+    """Blocks that were lost, after which it went on."""
+    candidates: tuple[str, ...] = ()
+    """Those that have not been dropped. If there is only one, it has won."""
 
     @property
     def halted_itself(self) -> Trip | HaltingVerdict | None:
@@ -68,8 +74,11 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             loss=history.loss,
             trip=history.trip,
             halting_verdict=history.halting_verdict,
+            halt_reason=history.halt_reason,
             planned_blocks=experiment.blocks,
-            suspended=history.suspended(now_us),
+            suspended=tuple(each.public() for each in history.suspended(now_us)),
+            gaps=history.gaps,
+            candidates=experiment.screen.steps[-1].running if experiment.screen else (),
         )
 
 
@@ -93,7 +102,9 @@ class ScheduleView(Summary, frozen=True, kw_only=True):
     versions: tuple[Version, ...]
     first_block: int
     arms: dict[str, str]
-    """By cluster, a letter a block from `first_block`: C, T, or - where the cluster takes no part."""
+    """By cluster, a letter a block from `first_block`: C, T, or - where the cluster takes no part.
+
+    In a screen, a candidate is a digit: its place in that version's last step."""
 
 
 def schedule_view(
@@ -133,5 +144,6 @@ def _letters(schedule: Schedule, cluster: str, first_block: int, end_block: int)
     row = bytearray(b"-" * (end_block - first_block))
     for run in schedule.runs(cluster, first_block, end_block):
         offset = run.first_block - first_block
-        row[offset : offset + len(run.arms)] = run.arms.translate(_LETTERS)
+        letters = _SCREEN_LETTERS if len(run.settings) > 2 else _LETTERS
+        row[offset : offset + len(run.arms)] = run.arms.translate(letters)
     return row.decode()

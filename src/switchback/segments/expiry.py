@@ -4,12 +4,13 @@ A pack's name carries its period and its lane, so one small value says what has 
 there were. A server that was away or rolled back needs only the latest value.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection
 
 import msgspec
 
 from switchback.segments import pack as packs
 from switchback.segments.store import Lane, Ref
+from switchback.spans import Spans
 
 
 class Expiry(msgspec.Struct, frozen=True):
@@ -21,9 +22,11 @@ class Expiry(msgspec.Struct, frozen=True):
     """For each `keep_raw`, in seconds, the first period that has not expired by it."""
     shared: dict[int, int] = {}
     """The same for its packs that the install's retention keeps too. Both must allow that at one moment."""
+    given_up: dict[str, Spans] = {}
+    """By pack, the lost segments that an operator has given up. Readers take them as expired."""
 
     def __bool__(self) -> bool:
-        return bool(self.before_period) or any(self.own.values())
+        return bool(self.before_period or self.given_up) or any(self.own.values())
 
     def kept_from(self, lane: Lane) -> int:
         """The first period that has not expired in that lane."""
@@ -37,5 +40,11 @@ class Expiry(msgspec.Struct, frozen=True):
             return False
         return packs.period_of(pack) < self.kept_from(packs.lane_of(pack))
 
-    def covers_any(self, refs: Iterable[Ref]) -> bool:
-        return any(map(self.covers, {ref.pack for ref in refs}))
+    def is_given_up(self, ref: Ref) -> bool:
+        return any(start <= ref.offset < end for start, end in self.given_up.get(ref.pack, ()))
+
+    def is_gone(self, ref: Ref) -> bool:
+        return self.covers(ref.pack) or self.is_given_up(ref)
+
+    def covers_any(self, refs: Collection[Ref]) -> bool:
+        return any(map(self.covers, {ref.pack for ref in refs})) or any(map(self.is_given_up, refs))

@@ -28,25 +28,30 @@ MAX_FRAME_BYTES = HEADER.size + MAX_SEGMENT_BYTES
 MAX_PACK_BYTES = 1 << 30
 WINDOW_BYTES = 2 << 20
 """How much is read and checked at a time, unless one frame is larger."""
-NAME_PATTERN = r"\A(?:kept|raw(?:-[1-9][0-9]{0,11}|-[0-9]{1,12}-[km][1-9][0-9]{0,11})?)-[0-9a-f]{32}\Z"
+_RAW = r"raw(?:-[1-9][0-9]{0,11}|-[0-9]{1,12}-[km][1-9][0-9]{0,11})?-[0-9a-f]{32}(?:@[A-Za-z0-9._-]{1,63})?"
+NAME_PATTERN = rf"\A(?:kept-[0-9a-f]{{32}}|{_RAW})\Z"
 _NAME = re.compile(NAME_PATTERN)
 
 
 def new_name(kind: SegmentKind, rng: random.Random, group: PackGroup = FIRST_GROUP) -> str:
-    period, lane = group
+    period, lane, home = group
     prefix = f"{kind}-{period}" if period or lane.keep_s else kind
     if lane.keep_s:
         prefix += f"-{'m' if lane.or_install else 'k'}{lane.keep_s}"
-    return f"{prefix}-{rng.getrandbits(128):032x}"
+    return f"{prefix}-{rng.getrandbits(128):032x}" + (home and f"@{home}")
+
+
+def home_of(pack: str) -> str:
+    return pack.partition("@")[2]
 
 
 def period_of(pack: str) -> int:
-    _, *group, _ = pack.split("-")
+    _, *group, _ = pack.partition("@")[0].split("-")
     return int(group[0]) if group else 0
 
 
 def lane_of(pack: str) -> Lane:
-    _, *group, _ = pack.split("-")
+    _, *group, _ = pack.partition("@")[0].split("-")
     return Lane(int(group[1][1:]), group[1][0] == "m") if group[1:] else Lane()
 
 

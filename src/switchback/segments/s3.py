@@ -76,10 +76,10 @@ class Listing:
     all_answer = True
 
     def __init__(self, sizes: dict[str, int]) -> None:
-        self._sizes = sizes
+        self.sizes = sizes
 
     def held(self, pack: str) -> Spans:
-        return ((0, size),) if (size := self._sizes.get(pack)) else ()
+        return ((0, size),) if (size := self.sizes.get(pack)) else ()
 
 
 class S3Segments:
@@ -183,6 +183,12 @@ class S3Segments:
         except _FAILURES as error:
             raise UnavailableError(f"cannot list {self._url}: {_reason(error)}") from error
         return Listing(sizes)
+
+    async def read(self, pack: str, offset: int, size: int) -> bytes:
+        """Unchecked."""
+        await self._enter_folder()
+        with _unavailable():
+            return bytes(await self._store.get_range_async(key_of(pack), start=offset, length=size))
 
     async def expire(self, expiry: Expiry) -> None:
         """Every server sweeps, so that none is special. They list only the folders of expired periods."""

@@ -21,10 +21,12 @@ class Lane(NamedTuple):
 
 
 class PackGroup(NamedTuple):
-    """Raw segments that may share a pack, because they expire together."""
+    """Raw segments that may share a pack, because they expire together and go to the same places."""
 
     period: int = 0
     lane: Lane = Lane()
+    home: str = ""
+    """The region in which their copies stay, if their cluster has one."""
 
 
 FIRST_GROUP = PackGroup()
@@ -45,15 +47,17 @@ class Peer(NamedTuple):
     url: str
     live: bool
     zone: str = ""
+    in_home: bool = False
+    """Its region is the home of some clusters."""
 
 
 class SegmentStore(Protocol):
     async def put(
         self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
     ) -> list[Ref]:
-        """Return once all are synced on two servers in two zones, as far as the install has those.
+        """Return once all are synced on two servers, in two zones and regions if the install has those.
 
-        Else raise UnavailableError.
+        Else raise UnavailableError. A group that has a home needs only two zones of that region.
 
         Only raw segments have a group, and those of different groups never share a pack.
         Kept segments find room for longer than raw ones. To put nothing asks whether that kind has room,

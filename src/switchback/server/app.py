@@ -6,16 +6,17 @@ import functools
 import logging
 from typing import TYPE_CHECKING
 
+from switchback.http_client.pooled import HttpClient
 from switchback.log.loss_check import LossCheck
 from switchback.log.retention import Retention
 from switchback.metadata.etcd import EtcdMeta
 from switchback.metadata.store import MetaStore
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
+from switchback.segments.replicated.standing_calls import StandingCalls
 from switchback.server.catalog.history import keep_trimmed
 from switchback.server.core import ServerCore
 from switchback.server.halting.announcer import Announcer
-from switchback.server.halting.growth import TotalsSource
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.http import (
     about,
@@ -40,9 +41,10 @@ from switchback.server.results.briefs import Briefs
 from switchback.server.results.disk_forecast import Forecaster
 from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.results.survey import Survey
-from switchback.server.settings import ServerSettings
+from switchback.server.settings import AWAIT_RESTORE, ServerSettings
 from switchback.server.standby import HeldEtcd
 from switchback.server.steady_clock import SteadyClock
+from switchback.server.watch.growth import TotalsSource
 from switchback.service.processes import usable_cores
 from switchback.service.sockets import bind
 
@@ -71,15 +73,20 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             )
             cleanup.push_async_callback(segments.close)
             pack_routes = peer.routes(segments.local)
+        http = await cleanup.enter_async_context(HttpClient(settings.calling_tls(), settings.server_token))
+        time_calls = cleanup.enter_context(contextlib.closing(StandingCalls(http)))
         core = ServerCore(
             *process.core_parts(segments),
             settings.first_tokens,
-            functools.partial(time.ask_time, process.transport),
+            functools.partial(time.ask_time_again, time_calls),
             slots_for(usable_cores()),
             start_worker,
         )
         core.catalog.closes_empty_store = True
         halt_disk = HaltDisk(core.halts, settings.data)
+        if settings.await_restore:
+            core.halts.repeat_recalled()
+            core.time.replace_install()
         reader = ReaderLink(core, settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(reader.close)
         totals_source = TotalsSource(core, process.transport)
@@ -94,10 +101,9 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         briefs = Briefs(reader, announcer.announced)
         etcd_problems = functools.partial(_etcd_problems, meta, settings)
         survey = Survey(
-            core.catalog, owners, reader, briefs, forecaster, etcd_problems, core.time.wanted_jump
+            core.catalog, owners, reader, briefs, forecaster, etcd_problems, core.time.wanted_jump, membership
         )
         pass_on_halt = functools.partial(peer_halts.pass_on, process.transport, membership)
-
         routes = [
             *about.routes(core),
             *metrics.routes(core, meta, process.transport, segments.health, announcer.add_gauges),
@@ -106,12 +112,12 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             *experiments.routes(
                 core.catalog, core.halts, halt_disk, forecaster, pass_on_halt, core.time.catch_up
             ),
-            *peer_halts.routes(core.halts),
             *credentials.routes(core.catalog),
-            *reader.routes(),
             *retention.routes(core.catalog, keeper),
+            *peer_halts.routes(core.halts),
+            *reader.routes(),
             *history.routes(core.catalog, meta),
-            *backup.routes(core.catalog, meta, segments, settings.install),
+            *backup.routes(core.catalog, meta, segments, settings.install, None if settings.s3 else disk),
             *init.routes(core.catalog, SteadyClock(), settings.await_restore),
             *looks.routes(core.catalog, survey),
             *status.routes(core, owners, survey),
@@ -128,6 +134,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             tasks.create_task(core.run())
             tasks.create_task(halt_disk.keep_saved())
             if isinstance(segments, DiskSegments):
+                core.tell_of_inventories(segments)
                 tasks.create_task(segments.run())
                 check = LossCheck(
                     meta, segments, membership.peers, lambda: core.catalog.restoration.is_restored
@@ -137,9 +144,20 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
                 tasks.create_task(segments.run(settings.name, core.health.bucket_probed))
                 tasks.create_task(segments.keep_settling())
             tasks.create_task(keeper.run(segments.expire))
+            if settings.await_restore:
+                tasks.create_task(_end_wait_once_open(core, settings))
             tasks.create_task(core.keep_reader_running())
             tasks.create_task(announcer.run())
+            for key in keeper.key, announcer.key:
+                tasks.create_task(key.run(meta))
             tasks.create_task(keep_trimmed(meta))
+
+
+async def _end_wait_once_open(core: ServerCore, settings: ServerSettings) -> None:
+    while not (core.catalog.revision and core.catalog.restoration.done):
+        await asyncio.sleep(1)
+    with contextlib.suppress(OSError):
+        (settings.data.parent / AWAIT_RESTORE).unlink()
 
 
 async def _etcd_problems(meta: MetaStore, settings: ServerSettings) -> dict[str, str]:

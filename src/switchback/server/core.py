@@ -7,13 +7,16 @@ tell it all that it needs.
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Mapping, Sequence
 
+import msgspec
 from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Interval, ServerClock
 from switchback.errors import UnavailableError
 from switchback.metadata.store import MetaStore, WatchedStore
+from switchback.periods import next_period
+from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog, CatalogRead
 from switchback.server.catalog.credentials import Denial
@@ -29,9 +32,11 @@ from switchback.server.placement.health import HEARTBEAT_US, OVERDUE_US, Health,
 from switchback.server.placement.heartbeat_loop import HeartbeatLoop
 from switchback.server.placement.membership import Membership
 from switchback.server.placement.workers import Slot, StartWorker, Workers
+from switchback.server.ticks import MANY_STREAMS
 
 READER = Slot("reader", 1)
-_BETWEEN_TIME_CHECKS_S = 0.05
+_BETWEEN_TIME_CHECKS_S, _BETWEEN_TIME_CHECKS_OF_MANY_S = 0.05, 0.4
+"""Among many streams, new ones wait for the regular commit anyway, so they can share a check."""
 _PASS_ON_EVERY_S = 0.25
 
 log = logging.getLogger(__name__)
@@ -55,6 +60,8 @@ class Core:
         self.halts = Halts(catalog, self._catalog_changed, clock, self.time.left_off_us)
         self.shards: Mapping[str, OwnedShard] = {}
         """Only an owner has any."""
+        self.briefed = asyncio.Event()
+        """Wakes those that wait for a worker's next briefing."""
         self._catalog_reads = asyncio.Queue[CatalogRead]()
 
     @property
@@ -67,12 +74,31 @@ class Core:
 
         For a moment, two may think so.
         """
-        return self.keeps_time and self.health.own() > Health.DOUBTED
+        return self.keeps_time and self.can_store
 
     @property
     def keeps_time(self) -> bool:
         """By the last assignment that it could read."""
         return self.membership.assignment.time_keeper == self.membership.identity.server
+
+    def is_dealt(self, experiment: str, silent: Container[str] = ()) -> bool:
+        """Whether this server watches and announces it, by the last assignment, less the `silent` servers.
+
+        While the time keeper is of an earlier release, or its reader fails as all do, it has every one.
+        For a moment, two may think so.
+        """
+        assignment = self.membership.assignment
+        if assignment.time_keeper not in assignment.readers:
+            return self.keeps_time
+        if silent:
+            readers = tuple(each for each in assignment.readers if each not in silent)
+            assignment = msgspec.structs.replace(assignment, readers=readers)
+        reader = assignment.reader_of(experiment)
+        return reader is not None and reader.name == self.membership.identity.server
+
+    @property
+    def can_store(self) -> bool:
+        return self.health.own() > Health.DOUBTED
 
     @property
     def outwaits_quorum(self) -> bool:
@@ -98,6 +124,8 @@ class Core:
         """Or the halts that wait to be written to it."""
 
     def _take_in(self, briefing: Briefing) -> None:
+        self.briefed.set()
+        self.briefed.clear()
         self.health.follow(briefing.contact)
         self.time.follow(briefing.time)
         if briefing.assignment:
@@ -250,6 +278,11 @@ class ServerCore(Core):
     def denials(self) -> list[Denial]:
         return [denial for report in self.workers.reports().values() for denial in report.denials]
 
+    def tell_of_inventories(self, segments: DiskSegments) -> None:
+        """The calls for the time then carry word of whether any server's packs have changed."""
+        self.time.inventory = segments.local.inventory_number
+        segments.survey.told = self.time.calls.inventories
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.time.run(self._ask_time))
@@ -301,7 +334,7 @@ class ServerCore(Core):
     async def _brief_without_heartbeats(self) -> None:
         """A worker that is paused in its turn at SQLite holds up the heartbeat that would find it so."""
         while True:
-            await asyncio.sleep(HEARTBEAT_US / SECOND_US)
+            await next_period(HEARTBEAT_US / SECOND_US, self.membership.phase_s)
             if self.health.silent_us() >= OVERDUE_US:
                 self._brief_reader(briefing := self._briefing(None))
                 if self.workers.has_paused("owner"):
@@ -313,7 +346,8 @@ class ServerCore(Core):
             self._hear_witnesses()
             await self.time.check(self._ask_time)
             self.workers.brief(self._briefing(None), only="door")
-            await asyncio.sleep(_BETWEEN_TIME_CHECKS_S)
+            has_many = sum(each.connections for each in self.workers.reports().values()) >= MANY_STREAMS
+            await asyncio.sleep(_BETWEEN_TIME_CHECKS_OF_MANY_S if has_many else _BETWEEN_TIME_CHECKS_S)
 
     def _briefing(self, read: CatalogRead | None) -> Briefing:
         halts, assignment, time = dict(self.halts.uncommitted), self.membership.assignment, self.time

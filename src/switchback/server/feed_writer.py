@@ -41,6 +41,11 @@ class FeedWriter:
         elif self._timer is None:
             self._write_by(max(self._loop.time() + GATHER_S, self._unwanted_until_s))
 
+    def write_if_due(self, within_s: float) -> None:
+        """For a process that is awake anyway."""
+        if self._frames and self._unwanted_until_s <= self._loop.time() + within_s:
+            self._flush()
+
     def discard(self) -> None:
         if self._timer:
             self._timer.cancel()

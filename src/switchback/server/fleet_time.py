@@ -60,6 +60,9 @@ class FleetTime:
         self._catalog = catalog
         self._time = TimeState(membership.name, clock.boot(), copies_needed)
         self._gaps = GapWatch(clock)
+        self.calls = TimeCalls(membership, health, clock, self._hear, lambda: not self.fix)
+        self.inventory: Callable[[], int | None] = lambda: None
+        """What to tell callers of this server's packs."""
         self._looked_us = clock.monotonic_us()
         self._reached_us = 0
         """Fleet time at the last heartbeat of any server that knew it."""
@@ -100,6 +103,7 @@ class FleetTime:
             delays_us={stream: each.high_us - each.low_us for stream, each in witnesses.items()},
             set_back_us=self._time.set_back_us,
             stall_us=self._time.stall_us,
+            inventory=self.inventory(),
         )
 
     def witness(self, stream: str, offset_us: int, delay_us: int = 0) -> None:
@@ -114,6 +118,9 @@ class FleetTime:
         """This server's last, from before it restarted."""
         self._time.recall(bookmark)
 
+    def replace_install(self) -> None:
+        self._time.replaces_install = True
+
     def left_off_us(self) -> int:
         """Fleet time as this server had it before it last lacked it. 0 if it never did."""
         return self._time.left_off.fleet_us if self._time.left_off else 0
@@ -123,6 +130,9 @@ class FleetTime:
 
     def wanted_jump(self) -> Jump | None:
         return self._time.wanted_jump(self._moment())
+
+    def stray_walls_us(self) -> dict[str, int]:
+        return self._time.stray_walls_us(self._moment())
 
     def known_jump(self) -> Jump:
         self._catalog.known_now()
@@ -207,9 +217,8 @@ class FleetTime:
             )
 
     async def run(self, ask: AskTime) -> None:
-        calls = TimeCalls(self._membership, self._health, self._clock, ask, self._hear, lambda: not self.fix)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(calls.run())
+            tasks.create_task(self.calls.run(ask))
             while True:
                 if self._health.own() > Health.DOUBTED:
                     self._take_turn()

@@ -101,13 +101,19 @@ async def of_process(core: Parts) -> Scrape:
     scrape = Scrape()
     scrape.include_process()
     scrape.include(core.meters.registry.collect())
-    scrape.gauge("ready", "1 if it has the metadata store and fleet time.", core.healthy)
-    silent_s = core.health.silent_us() / SECOND_US
+    is_spare = bool(core.membership.identity.worker_of) and not core.shards
+    # A spare owner hears of few heartbeats, but of each that fails.
+    could_work = not core.health.contact.heartbeat_failed and bool(core.time.now() and core.catalog.revision)
     scrape.gauge(
-        "heartbeat_age_seconds",
-        "Since it last wrote to the metadata store.",
-        silent_s if math.isfinite(silent_s) else None,
+        "ready", "1 if it has the metadata store and fleet time.", core.healthy or (is_spare and could_work)
     )
+    if not is_spare:
+        silent_s = core.health.silent_us() / SECOND_US
+        scrape.gauge(
+            "heartbeat_age_seconds",
+            "Since it last wrote to the metadata store.",
+            silent_s if math.isfinite(silent_s) else None,
+        )
     shards = list(core.shards.values())
     for state, held in ("serving", True), ("replaying", False):
         count = sum(bool(shard.held) is held for shard in shards)
@@ -210,6 +216,6 @@ def add_storage(scrape: Scrape, health: DiskHealth) -> None:
     if not health.bucket:
         scrape.gauge("storage_stored_bytes", "Segments on its disk.", health.stored_bytes)
         scrape.gauge("storage_free_bytes", "Room on its disk.", health.free_bytes)
-        scrape.gauge("storage_short_packs", "Packs in the install that lack a copy.", health.short_packs)
+        scrape.gauge("storage_short_packs", "Packs of this server that lack a copy.", health.short_packs)
         lost_bytes = health.lost_bytes or (0 if health.logs_checked else None)
         scrape.gauge("storage_lost_bytes", "Named by the logs, with no good copy that answers.", lost_bytes)

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from switchback.metadata.sqlite import until_made
 from switchback.server.core import OwnerCore
-from switchback.server.halting.growth import TotalsSource
-from switchback.server.halting.sight import Sight
 from switchback.server.http import metrics, shards
 from switchback.server.placement.workers import owner_name
 from switchback.server.process import Process, identity
 from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.settings import ServerSettings
+from switchback.server.watch.growth import TotalsSource
+from switchback.server.watch.sight import Sight
 from switchback.server.worker_link import to_server
 from switchback.service.sockets import bind
 

@@ -86,7 +86,7 @@ class Process:
             )
             self.meta = SqliteMeta(settings.metadata_file, may_create=is_main, outside_note=note)
         cleanup.push_async_callback(self.meta.close)
-        self.transport = HttpsTransport(settings.calling_tls(), settings.server_token)
+        self.transport = HttpsTransport(settings.calling_tls(), settings.server_token, settings.name)
         cleanup.push_async_callback(self.transport.close)
         seats = zip(settings.etcd_servers, settings.etcd_zones, strict=False)
         self.membership = Membership(identity, [Peer(name, "", False, zone) for name, zone in seats])

@@ -14,16 +14,18 @@ from msgspec.structs import replace
 from switchback.log.retention import Retention
 from switchback.segments.store import Peer
 from switchback.server.core import ReaderCore
-from switchback.server.halting.growth import TotalsSource
-from switchback.server.halting.harm_watch import HarmWatch
 from switchback.server.http import about, blocks, findings, pages, peer_halts, totals
 from switchback.server.http.looks import ServerSurvey
 from switchback.server.process import Process, identity
 from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.results.reader import Reader
+from switchback.server.results.screens import Stepper
+from switchback.server.results.survey import recent
 from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
 from switchback.server.steady_clock import SteadyClock
+from switchback.server.watch.growth import TotalsSource
+from switchback.server.watch.harm_watch import HarmWatch
 from switchback.server.worker_link import to_server
 
 
@@ -41,14 +43,24 @@ async def read(settings: ServerSettings) -> None:
         meta, transport, segments = process.meta, process.transport, process.remote_segments()
         pass_on_halt = functools.partial(peer_halts.pass_on, transport, process.membership)
         core = ReaderCore(*process.core_parts(segments), pass_on_halt)
-        catalog, reader = core.catalog, Reader(meta, segments)
+        catalog = core.catalog
+
+        def is_recent(name: str) -> bool:
+            return name in catalog.histories and bool(recent(catalog, [catalog.histories[name]]))
+
+        def is_dealt(name: str) -> bool:
+            return (core.membership.assignment.reader_of(name) or server).name == server.name
+
+        reader = Reader(meta, segments, is_recent, is_dealt)
         owners = Owners(core, LocalShards(core, me), settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(owners.close)
         survey = ServerSurvey(transport, Peer(server.name, server.api_url, True))
         retention = Retention(meta, segments, core.time.now, SteadyClock().monotonic_us)
         scans = ScanPool(segments, meta, retention, settings.segments_dir)
         cleanup.push_async_callback(scans.close)
+        watch = HarmWatch(core, TotalsSource(core, transport), reader, meta)
         routes = [
+            *watch.routes(),
             *blocks.routes(catalog, reader, owners, scans),
             *totals.routes(catalog, meta, segments),
             *pages.routes(catalog, meta, reader, owners, survey),
@@ -58,7 +70,8 @@ async def read(settings: ServerSettings) -> None:
         async with asyncio.TaskGroup() as tasks:
             running = [
                 tasks.create_task(reader.follower.run(lambda: core.is_senior)),
-                tasks.create_task(HarmWatch(core, TotalsSource(core, transport), reader, meta).run()),
+                tasks.create_task(Stepper(catalog, reader).run(lambda: core.is_senior)),
+                tasks.create_task(watch.run()),
             ]
             await core.work(*await to_server())
             for task in running:

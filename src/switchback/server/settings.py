@@ -8,6 +8,8 @@ import msgspec
 from switchback.config import TLS_CURVE, trusting
 from switchback.segments.bucket import Bucket
 
+AWAIT_RESTORE = "await-restore"
+"""A file in a server's data folder. A new install that starts with it admits no node until it is restored."""
 HALTS_FILE = "halts.json"
 """In `data_dir`."""
 

@@ -8,10 +8,13 @@ import time
 
 from switchback.clock import MONOTONIC_CLOCK_ID, SystemClock
 
+_LOOK_EVERY_NS = 500_000
+"""A machine takes longer than this to fall asleep and wake, even by the raw clock."""
+
 
 class SteadyClock(SystemClock):
     def __init__(self) -> None:
-        self._asleep_ns = -(1 << 62)
+        self._asleep_ns = self._look_ns = -(1 << 62)
 
     def monotonic_us(self) -> int:
         """The raw clock leaves out the time that the machine was asleep, which the other two differ by.
@@ -19,8 +22,10 @@ class SteadyClock(SystemClock):
         A delay between reading those can only make that seem shorter.
         """
         read = time.clock_gettime_ns
-        self._asleep_ns = max(self._asleep_ns, read(MONOTONIC_CLOCK_ID) - read(time.CLOCK_MONOTONIC))
-        return (read(time.CLOCK_MONOTONIC_RAW) + self._asleep_ns) // 1000
+        if (raw_ns := read(time.CLOCK_MONOTONIC_RAW)) >= self._look_ns:
+            self._look_ns = raw_ns + _LOOK_EVERY_NS
+            self._asleep_ns = max(self._asleep_ns, read(MONOTONIC_CLOCK_ID) - read(time.CLOCK_MONOTONIC))
+        return (raw_ns + self._asleep_ns) // 1000
 
     def boot(self) -> str:
         """Readings that 0.4.0 stored are of another clock."""

@@ -84,6 +84,11 @@ class Start:
         return _about(time_us, wall_us) if abs(time_us - wall_us) <= AGREE_US else _about(time_us)
 
 
+def first_time(wall_us: int, replaces_install: bool) -> Interval:
+    """Where no server has left off."""
+    return _about(wall_us) if replaces_install else Interval(wall_us, wall_us)
+
+
 def _about(*times_us: int) -> Interval:
     """Nodes may still have the old time."""
     return Interval(min(times_us) - _REBOOT_ERROR_US, max(times_us) + _REBOOT_ERROR_US)

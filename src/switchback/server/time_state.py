@@ -25,6 +25,7 @@ all, and is moved by the difference. So going back on purpose excuses no clock t
 
 import enum
 from collections.abc import Collection
+from math import inf
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -35,7 +36,7 @@ from switchback.server.placement.heartbeat import Bookmark
 from switchback.server.time_calls import ASK_EVERY_US, Reading
 from switchback.server.time_checks import APART_US, HOLD_US, Vote, agree, is_majority, overruling
 from switchback.server.time_gaps import Gap
-from switchback.server.time_start import Start
+from switchback.server.time_start import Start, first_time
 from switchback.server.time_walls import AGREE_US, HEARD_LASTS_US, WallClocks, Walls
 from switchback.timing import NEWBORN_WAIT_US
 
@@ -85,6 +86,10 @@ class TimeState:
         self._stall = 0, 0
         """When the last one ended, and how long those that are unchecked took."""
         self.start = Start()
+        self.replaces_install = False
+        """It waits for a restore or a rebuild, so nodes have a time, though the store is empty."""
+        self._disagreed_us = inf
+        """When a start first waited for a further wall clock, to settle between those that it had."""
         self._name, self._boot, self._fewest_clocks = name, boot, fewest_clocks
         self._state, self._since_us = State.SEEKING, 0
         self._kept: Fix | None = None
@@ -143,6 +148,12 @@ class TimeState:
             return None
         time_us = self.fix.at(at.now_us).middle_us
         return Jump(time_us, walls.time_us - time_us)
+
+    def stray_walls_us(self, at: Moment) -> dict[str, int]:
+        """By server whose wall clock disagrees with the median, how far it is ahead."""
+        median_us = self._read_walls(at).time_us
+        walls_us = self._walls.of_peers(at.now_us) | {self._name: at.wall_us}
+        return {name: us - median_us for name, us in walls_us.items() if abs(us - median_us) > JUMP_US}
 
     def is_far(self, jump: Jump, at: Moment) -> bool:
         return self._read_walls(at).are_too_far(jump)
@@ -229,9 +240,11 @@ class TimeState:
         walls = self._read_walls(at)
         if walls.spread_us is None or not (at.keeper == self._name or self._votes(now_us)):
             return  # Any vote is from before it left off, and then it waits for no keeper.
-        if walls.spread_us > _START_AGREE_US and walls.clocks < max(at.servers, 3):
-            return
-        start: Interval | None = Interval(walls.time_us, walls.time_us)
+        if walls.spread_us > AGREE_US and walls.clocks < max(at.servers, 3):
+            self._disagreed_us = min(self._disagreed_us, now_us)
+            if walls.spread_us > _START_AGREE_US or now_us - self._disagreed_us < ASK_EVERY_US:
+                return
+        start: Interval | None = first_time(walls.time_us, self.replaces_install)
         if reached_us:
             start = None if ends_us is None else self.start.choose(reached_us, walls, ends_us, now_us)
         if start:

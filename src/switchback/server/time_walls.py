@@ -51,9 +51,13 @@ class WallClocks:
         """It is taken to agree with ours if the round trip allows, so a slow one shifts nothing."""
         self._peers[name] = now_us, max(theirs_us - now_us, min(wall_us - now_us, theirs_us - sent_us))
 
+    def of_peers(self, now_us: int) -> dict[str, int]:
+        return {
+            name: now_us + us for name, (at_us, us) in self._peers.items() if now_us - at_us < HEARD_LASTS_US
+        }
+
     def read(self, majority: int, now_us: int, wall_us: int) -> Walls:
-        heard = (now_us + us for at_us, us in self._peers.values() if now_us - at_us < HEARD_LASTS_US)
-        times_us = sorted([wall_us, *heard])
+        times_us = sorted([wall_us, *self.of_peers(now_us).values()])
         spreads_us = (last - first for first, last in zip(times_us, times_us[majority - 1 :], strict=False))
         time_us = median_low(times_us)
         if abs(step_us := time_us - now_us - self._offset_us) > JUMP_US:

@@ -12,13 +12,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from switchback.analysis.halting.verdicts import touched
+from switchback.analysis.estimates.trend import past_looks
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.table import ran_its_arm
 from switchback.analysis.label_results import breakdowns
-from switchback.analysis.panel import Panel
 from switchback.analysis.report import Breakdown, PastLook, Results
 from switchback.analysis.results import read_run, results
-from switchback.analysis.table import ran_its_arm
-from switchback.analysis.trend import past_looks
+from switchback.analysis.verdicts.suspicion import touched
 from switchback.api.overview import Grid, Overview
 from switchback.api.status import Concern, Standing
 from switchback.metadata.audit_trail import Event
@@ -57,8 +57,10 @@ class Findings(msgspec.Struct, frozen=True):
     breakdowns: list[Breakdown] = []
 
 
-def findings(panel: Panel, history: History, others: Sequence[History] = ()) -> Findings:
-    found = results(panel, history, others)
+def findings(
+    panel: Panel, history: History, others: Sequence[History] = (), hidden: Collection[str] = ()
+) -> Findings:
+    found = results(panel, history, others, hidden)
     return Findings(
         found,
         past_looks(read_run(panel, history, pairs_set_aside(found), others=others)[0]),
@@ -109,7 +111,7 @@ def overview(
         ),
         looks=found.looks,
         breakdowns=found.breakdowns,
-        grid=Grid(grid.first_block, grid.clusters, _rows(letters + 2 * moves)),
+        grid=Grid(grid.first_block, grid.clusters, _rows(letters + 2 * moves), grid.candidates),
     )
 
 
@@ -122,24 +124,39 @@ def _grid(panel: Panel, history: History) -> Grid:
     scheduled = schedule_view(history, 0, clusters, first_block, len(blocks)).arms
     arms = _array([scheduled[cluster] for cluster in clusters])
     tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)
-    first_lost = history.loss.first_blocks if history.loss else {}
+    lost = np.zeros(arms.shape, bool)
+    for row, cluster in enumerate(clusters):
+        for span in history.lost_in(cluster):
+            lost[row, slice(*(max(edge - first_block, 0) for edge in span))] = True
     unnamed_loss = absences.switched_off() & (absences.named == 0)
     halt_block = blocks.stop if history.halted_us is None else history.experiment.block_at(history.halted_us)
     cells = np.select(
         [
-            np.array(blocks) >= np.array([[first_lost.get(cluster, blocks.stop)] for cluster in clusters]),
+            lost,
             np.broadcast_to(np.array(blocks) >= halt_block, arms.shape),
             ~panel.sealed(clusters, blocks),
             np.logical_not(ran_its_arm(tallies.confirmed, tallies.excluded)) | unnamed_loss,
-            (tallies.suspended > 0) & (arms == ord("T")),
+            (tallies.suspended > 0) & (arms != ord("C")),
             absences.named > 0,
             (absences.present == 0) & (tallies.excluded == 0),
         ],
         [Cell.LOST, Cell.AFTER_HALT, Cell.FUTURE, Cell.LOST, Cell.SUSPENDED, Cell.MISSING, Cell.NO_NODES],
         Cell.SEALED,
     )
-    letters = np.where(arms == _ABSENT, _ABSENT, ord("a") + 2 * cells + (arms == ord("T")))
-    return Grid(first_block, clusters, _rows(letters))
+    letters = np.where(arms == _ABSENT, _ABSENT, ord("a") + 2 * cells + (arms != ord("C")))
+    return Grid(first_block, clusters, _rows(letters), _candidates(history, arms, blocks))
+
+
+def _candidates(history: History, arms: NDArray[np.int16], blocks: range) -> list[str]:
+    if not (names := sorted(history.experiment.candidates)):
+        return []
+    places = np.full(arms.shape, _ABSENT)
+    for version, span in history.spans(blocks.start, blocks.stop):
+        columns = slice(span.start - blocks.start, span.stop - blocks.start)
+        for number, name in list(enumerate(version.experiment.arms))[1:]:
+            letter = str(number) if version.experiment.is_screening else "T"
+            places[:, columns][arms[:, columns] == ord(letter)] = ord(str(names.index(name)))
+    return _rows(places)
 
 
 def _array(rows: list[str]) -> NDArray[np.int16]:

@@ -15,10 +15,10 @@ import jinja2
 import msgspec
 from markupsafe import Markup, escape
 
-from switchback.analysis.amounts import from_to
+from switchback.analysis.verdicts.amounts import from_to
 from switchback.api.overview import Overview
 from switchback.web import charts
-from switchback.wording import concerns, labels, states, verdicts
+from switchback.wording import candidates, concerns, labels, states, verdicts
 from switchback.wording import format as words
 
 ASSETS = {
@@ -68,6 +68,7 @@ _templates = jinja2.Environment(
 )
 _templates.globals.update(
     tuple=tuple,
+    candidates=candidates,
     charts=charts,
     labels=labels,
     states=states,

@@ -106,6 +106,67 @@ static PyObject *times(PyObject *Py_UNUSED(module), PyObject *args) {
     return column ? Py_BuildValue("NO", column, in_order ? Py_True : Py_False) : NULL;
 }
 
+#define DIGIT_BITS 8
+#define DIGITS (1 << DIGIT_BITS)
+
+typedef struct {
+    uint64_t key;
+    Py_ssize_t row;
+} Place;
+
+/* A radix sort, since many writers' rows interleave, and span too few microseconds to need many passes. */
+static bool sort(char *rows, Py_ssize_t count, Py_ssize_t width, int64_t least_us, uint64_t range_us) {
+    size_t row_bytes = (size_t)width * WORD_BYTES, size_bytes = (size_t)count * row_bytes;
+    Place *both = PyMem_Malloc(2 * (size_t)count * sizeof(Place) + size_bytes);
+    if (!both) {
+        return false;
+    }
+    Place *from = both, *to = both + count;
+    char *copy = memcpy(both + 2 * count, rows, size_bytes);
+    for (Py_ssize_t row = 0; row < count; row++) {
+        from[row] = (Place){(uint64_t)(integer_at(rows, (row + 1) * width - 1) / 1000 - least_us), row};
+    }
+    for (int shift = 0; range_us >> shift; shift += DIGIT_BITS) {
+        Py_ssize_t starts[DIGITS + 1] = {0};
+        for (Py_ssize_t row = 0; row < count; row++) {
+            starts[(from[row].key >> shift) % DIGITS + 1]++;
+        }
+        for (int digit = 1; digit < DIGITS; digit++) {
+            starts[digit] += starts[digit - 1];
+        }
+        for (Py_ssize_t row = 0; row < count; row++) {
+            to[starts[(from[row].key >> shift) % DIGITS]++] = from[row];
+        }
+        Place *sorted = to;
+        to = from, from = sorted;
+    }
+    for (size_t row = 0; row < (size_t)count; row++) {
+        memcpy(rows + row * row_bytes, copy + (size_t)from[row].row * row_bytes, row_bytes);
+    }
+    PyMem_Free(both);
+    return true;
+}
+
+static PyObject *sort_rows(PyObject *Py_UNUSED(module), PyObject *args) {
+    Py_buffer rows;
+    Py_ssize_t width;
+    if (!PyArg_ParseTuple(args, "w*n", &rows, &width)) {
+        return NULL;
+    }
+    Py_ssize_t count = count_rows(&rows, width, 0);
+    int64_t least_us = INT64_MAX, most_us = INT64_MIN;
+    bool in_order = true;
+    for (Py_ssize_t row = 0; row < count; row++) {
+        int64_t time_us = integer_at(rows.buf, (row + 1) * width - 1) / 1000;
+        in_order &= time_us >= most_us;
+        least_us = Py_MIN(least_us, time_us);
+        most_us = Py_MAX(most_us, time_us);
+    }
+    bool sorted = in_order || sort(rows.buf, count, width, least_us, (uint64_t)(most_us - least_us));
+    PyBuffer_Release(&rows);
+    return count < 0 ? NULL : sorted ? Py_NewRef(Py_None) : PyErr_NoMemory();
+}
+
 static bool same_bits(double one, double other) {
     return memcmp(&one, &other, sizeof one) == 0;
 }
@@ -293,6 +354,7 @@ static PyObject *pack_values(PyObject *Py_UNUSED(module), PyObject *args) {
 PyMODINIT_FUNC PyInit__columns(void) {
     static PyMethodDef functions[] = {
         {"gather", gather, METH_VARARGS, NULL},
+        {"sort_rows", sort_rows, METH_VARARGS, NULL},
         {"times", times, METH_VARARGS, NULL},
         {"values", values, METH_VARARGS, NULL},
         {"steps", steps, METH_VARARGS, NULL},

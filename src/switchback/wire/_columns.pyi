@@ -7,6 +7,9 @@ from _typeshed import ReadableBuffer
 def gather(page: ReadableBuffer, at: int, found: dict[int, bytearray], /) -> int:
     """From word `at` on, add each row to `found[tag]`. Returns the first word that starts no such row."""
 
+def sort_rows(rows: bytearray, width: int, /) -> None:
+    """By their microsecond, in place. Those of the same one keep their order."""
+
 def times(rows: ReadableBuffer, width: int, offset_us: int, floor_us: int, /) -> tuple[bytes, bool]:
     """Each row's microseconds plus `offset_us`, at least `floor_us`, as int64; and if they are in order."""
 

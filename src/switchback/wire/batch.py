@@ -30,6 +30,7 @@ from switchback.wire.limits import (
     MAX_COLUMNS,
     MAX_EXPERIMENTS,
     MAX_GROUPS,
+    MAX_LABEL_CHARACTERS,
     MAX_METRICS,
     MAX_PAYLOAD_BYTES,
     Count,
@@ -99,10 +100,10 @@ class Group(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_default
 
     @property
     def size_bytes(self) -> int:
-        count = self.count
-        if self.packing:
-            return sum([(count * column[0] + 7) // 8 for column in self.packing])
-        return count * _row_bytes(self.types)
+        count, size_bytes = self.count, 0
+        for column in self.packing:
+            size_bytes += (count * column.code_bits + 7) // 8
+        return size_bytes if self.packing else count * _row_bytes(self.types)
 
 
 @lru_cache(256)
@@ -115,12 +116,22 @@ def _row_bytes(types: tuple[ColumnType, ...]) -> int:
     return TIME_BYTES + sum(WIDTH_BYTES[letter] for letter in types)
 
 
-class Dropped(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Dropped(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """Measurements in [from_us, to_us) that the node could not keep."""
 
     from_us: Instant
     to_us: Instant
     count: Count
+    node: Annotated[str, Meta(max_length=MAX_LABEL_CHARACTERS)] = ""
+    """The relay's client that lost them. With this, a count of 0 says that nobody knows how many."""
+
+
+class ClientChange(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A process began or ceased to report through this stream. The time is on the batch's clock."""
+
+    node: Label
+    at_us: Instant
+    has_left: bool = False
 
 
 class Death(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
@@ -142,6 +153,16 @@ class Unrecorded(msgspec.Struct, frozen=True, array_like=True, gc=False):
     change: Annotated[int, Meta(gt=-(1 << 32), lt=1 << 32)]
 
 
+class OwnSuspension(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The stream left an arm by itself, since `metric` broke a threshold of its grant."""
+
+    experiment: Label
+    arm: Count
+    metric: Label
+    from_us: Instant
+    """In fleet time. It lasts until the stream is in touch again, and its rows' stamps show how long."""
+
+
 class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     format: Literal[1, 2]
     stream: str
@@ -160,6 +181,9 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_default
     """Each is told once. None if the stream's deaths go unreported."""
     unrecorded: Annotated[tuple[Unrecorded, ...], Meta(max_length=MAX_GROUPS)] | None = None
     """None if the stream does not count its requests as they begin."""
+    suspensions: Annotated[tuple[OwnSuspension, ...], Meta(max_length=MAX_GROUPS)] = ()
+    """Each is told once."""
+    clients: Annotated[tuple[ClientChange, ...], Meta(max_length=MAX_GROUPS)] = ()
 
     @property
     def count(self) -> int:

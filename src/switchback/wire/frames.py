@@ -1,5 +1,6 @@
 """Messages on a byte stream: a 4-byte big-endian length, then that much MessagePack."""
 
+import struct
 from collections.abc import Iterator
 from typing import Generic, TypeVar
 
@@ -7,9 +8,11 @@ import msgspec
 
 from switchback.errors import FormatError
 from switchback.wire.limits import MAX_FRAME_BYTES
-from switchback.wire.messages import Message, NodeMessage, ServerMessage
+from switchback.wire.messages import Grant, Message, NodeMessage, ServerMessage
+from switchback.wire.replacements import as_sent
 
 T = TypeVar("T")
+_length_at = struct.Struct(">I").unpack_from
 
 FROM_NODE: "msgspec.msgpack.Decoder[NodeMessage]" = msgspec.msgpack.Decoder(NodeMessage)
 FROM_SERVER: "msgspec.msgpack.Decoder[ServerMessage]" = msgspec.msgpack.Decoder(ServerMessage)
@@ -23,7 +26,7 @@ def decode(decoder: "msgspec.msgpack.Decoder[T]", data: bytes | bytearray | memo
 
 
 def encode_frame(message: Message) -> bytes:
-    body = msgspec.msgpack.encode(message)
+    body = msgspec.msgpack.encode(as_sent(message) if type(message) is Grant else message)
     return len(body).to_bytes(4) + body
 
 
@@ -35,6 +38,10 @@ class FrameReader(Generic[T]):
         """A frame that is not whole yet."""
         self._frame_bytes = 0
 
+    @property
+    def is_in_frame(self) -> bool:
+        return bool(self._begun)
+
     def feed(self, data: bytes | bytearray) -> Iterator[T]:
         """Yield each message that `data` completes. After a FormatError, end the connection."""
         if self._begun:
@@ -42,12 +49,12 @@ class FrameReader(Generic[T]):
             if len(self._begun) < self._frame_bytes:
                 return
             data, self._begun = self._begun, bytearray()
-        view, at = memoryview(data), 0
-        while at < len(data):
-            size = int.from_bytes(view[at : at + 4]) if at + 4 <= len(data) else 0
+        view, at, data_bytes = memoryview(data), 0, len(data)
+        while at < data_bytes:
+            size = _length_at(data, at)[0] if at + 4 <= data_bytes else 0
             if size > self.limit_bytes:
                 raise FormatError(f"a frame of {size} bytes is over the limit of {self.limit_bytes}")
-            if (end := at + 4 + size) > len(data):
+            if (end := at + 4 + size) > data_bytes:
                 self._begun, self._frame_bytes = bytearray(view[at:]), end - at
                 return
             yield decode(self._decoder, view[at + 4 : end], "message")

@@ -21,8 +21,12 @@ MAX_COLUMNS = 16_384
 """In one batch, over all its groups."""
 MAX_METRICS = 256
 """In one measurement."""
-MAX_EXPERIMENTS = 64
+MAX_EXPERIMENTS = 128
 """On one cluster at once."""
+MAX_EXPERIMENTS_BEFORE = 64
+"""Nodes and servers of 0.7.0 or earlier refuse a grant or a batch with more."""
+MAX_CANDIDATES = 8
+"""In one experiment, beside control."""
 MAX_STREAMS = 20_000
 """On one shard's roster at once, with those that an unsealed block will name as missing."""
 

@@ -22,7 +22,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from switchback.timing import BATCH_INTERVAL_US
-from switchback.wire.limits import Count, Instant, Label, Name, StreamId
+from switchback.wire.limits import MAX_EXPERIMENTS, Count, Instant, Label, Name, StreamId
 from switchback.wire.rounding import Rounding
 from switchback.wire.series import SeriesRule
 from switchback.wire.vouch import CacheQuestion, CacheState
@@ -34,6 +34,18 @@ Role = Literal["app", "cache", "agent", "source", "reader"]
 
 class Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pass
+
+
+class Answered(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What servers have told the stream is stored. Servers that lack some of it have been rolled back."""
+
+    next_seq: Count
+    """From an Ack. A batch that the sender has lost or given up does not move it."""
+    opening: int
+    revision: int
+    """These two are from its latest grant."""
+    signature: Annotated[bytes, msgspec.Meta(max_length=32)]
+    """That Ack's."""
 
 
 class Hello(Message, frozen=True, tag=1):
@@ -59,6 +71,8 @@ class Hello(Message, frozen=True, tag=1):
     place: Annotated[str, msgspec.Meta(max_length=16)] = ""
     """Differs between a machine and its clone. Empty if the sender does not say."""
     reserved_3: bool = True
+    answered: Answered | None = None
+    """None before the first grant, and from 0.7.0 or earlier."""
 
 
 class Ping(Message, frozen=True, tag=2):
@@ -87,6 +101,8 @@ class Send(Message, frozen=True, tag=3):
     """Nobody is waiting for the answer, so it may come with the next commit tick. Or else, commit soon."""
     watermark_at_most_us: Instant | None = None
     """The batch's own counts only up to this, since the clock that gave it may have been ahead."""
+    only_for: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_EXPERIMENTS)] = ()
+    """The experiments that `clock_in_doubt` holds for. Empty means all."""
 
 
 class Renew(Message, frozen=True, tag=4):
@@ -110,6 +126,8 @@ class Welcome(Message, frozen=True, tag=16):
     """`host:port` of every server, to try when this connection fails."""
     interval_us: Annotated[int, msgspec.Meta(ge=100_000, le=60_000_000)] = BATCH_INTERVAL_US
     """Send a batch at least this often."""
+    regions: tuple[str, ...] = ()
+    """One for each of `servers`. Empty if they have none."""
 
 
 class Pong(Message, frozen=True, tag=17):
@@ -145,6 +163,8 @@ class Ack(Message, frozen=True, tag=18):
     """The CRC-32 of the batch before `next_seq`. A sender that cut another one is not being answered."""
     unbroken_from: int = 0
     """Every batch from this one to `next_seq` is stored. A sender skipped the one before."""
+    signature: bytes = b""
+    """For `Answered`. Empty from 0.7.0 or earlier."""
 
 
 class GrantedRun(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -154,11 +174,39 @@ class GrantedRun(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     first_block: int
     arms: bytes
     """One byte a block: an `Arm`."""
-    settings: tuple[dict[str, Any], dict[str, Any]]
-    """Control's and treatment's, from the experiment file."""
+    settings: tuple[dict[str, Any], ...]
+    """Each arm's, from the experiment file."""
     rules: tuple[SeriesRule, ...] = ()
     washout_us: int = 0
     """Given only with `rules`."""
+    missing_after_us: int = 0
+    """Given only with `rules`. An agent waits so long for a central store."""
+    holds: tuple[tuple[int, int], ...] = ()
+    """The first block and the length of each of the cluster's long holds, in rounds that touch these."""
+    names: tuple[str, ...] = ()
+    """Each arm's, in an experiment with candidates. Such a run travels in `Grant.replacements`."""
+    withdrawn: tuple[int, ...] = ()
+    """The arms that are suspended, while the others go on."""
+    may_evict: bool = False
+    """An agent may apply an arm that could evict what control keeps."""
+
+    def cancelled(self, earlier: tuple[dict[str, Any], ...]) -> "GrantedRun":
+        """With the settings of the version that was in force at a halt, which may have had other arms."""
+        settings = earlier + self.settings[len(earlier) :]
+        return msgspec.structs.replace(self, settings=settings[: len(self.settings)])
+
+
+class Threshold(msgspec.Struct, frozen=True, array_like=True):
+    """A node that is cut off leaves `arm` when its own mean of `metric` is plainly worse than `limit`."""
+
+    arm: int
+    metric: str
+    better: Literal["lower", "higher"]
+    limit: float
+    fewest: int
+    """Measurements, to judge by."""
+    per: str = ""
+    """For a ratio, the metric by whose sum to divide. That sum then stands for the count."""
 
 
 class ExperimentGrant(msgspec.Struct, frozen=True, array_like=True):
@@ -177,6 +225,9 @@ class ExperimentGrant(msgspec.Struct, frozen=True, array_like=True):
     runs: tuple[GrantedRun, ...]
     suspended: bool = False
     """Until a later grant. `expires_us` is then 0, so a node that ignores this field runs control too."""
+    thresholds: tuple[Threshold, ...] = ()
+    unreported_us: int = 0
+    """When it was suspended, if that is only because reports stopped: see `node.after_cut`."""
 
 
 class OwedControl(msgspec.Struct, frozen=True, array_like=True):
@@ -217,6 +268,8 @@ class Grant(Message, frozen=True, tag=19):
     A restore's is the fleet time at which it began, and any other is 0 or less."""
     caller_keys: tuple[bytes, ...] = ()
     """One for each of the cluster's credentials, if it has several. See caller_keys.py."""
+    replacements: tuple[bytes, ...] = ()
+    """See `wire.replacements`."""
 
 
 class Closed(Message, frozen=True, tag=20):

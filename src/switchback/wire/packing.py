@@ -40,7 +40,8 @@ def is_allowed(batch: Batch, rounding: Rounding, arrived_us: int) -> bool:
         if group.packing:
             first_us, last_us = group.first_us, group.last_us
             if group.tick_us > 1 and (
-                first_us < rounding.since_us or any(rounding.ragged_edges_us(first_us, last_us))
+                first_us < rounding.since_us
+                or (rounding.ragged_uses and any(rounding.ragged_edges_us(first_us, last_us)))
             ):
                 return False
             for column, bits in enumerate(_kept_bits(group, rounding, arrived_us), 1):

@@ -1,6 +1,7 @@
 """How far a cluster's experiments let nodes round times and values. On shared rows, the finest wins."""
 
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 from math import gcd
 from typing import Annotated
 
@@ -22,6 +23,8 @@ class Use(msgspec.Struct, frozen=True, array_like=True, gc=False):
     washout_us: int
     kept_bits: dict[str, Annotated[int, msgspec.Meta(gt=0, le=EXACT_BITS)]]
     """The fewest bits to keep after the binary point, for those of its metrics that any use rounds."""
+    experiment: str = ""
+    """A server of an earlier release does not say."""
 
     def ragged_edges_us(self, after_us: int, until_us: int) -> Iterator[int]:
         """The ends of blocks, washouts and kept windows in (after_us, until_us] that are inside a tick."""
@@ -38,17 +41,21 @@ class Use(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return gcd(TICK_US, *lengths_us) < TICK_US
 
 
-class Rounding(msgspec.Struct, frozen=True, array_like=True):
+class Rounding(msgspec.Struct, frozen=True, array_like=True, dict=True):
     """The terms on which a cluster's batches may be copied."""
 
     since_us: int = 0
     """Earlier rows may have other uses too, and stay exact."""
     uses: tuple[Use, ...] = ()
 
+    @cached_property
+    def ragged_uses(self) -> list[Use]:
+        return [use for use in self.uses if use.is_ragged]
+
     def ragged_edges_us(self, after_us: int, until_us: int) -> Iterator[int]:
         """No time may be floored across these. They come in no order."""
-        for use in self.uses:
-            if use.from_us <= until_us and after_us < use.to_us and use.is_ragged:
+        for use in self.ragged_uses:
+            if use.from_us <= until_us and after_us < use.to_us:
                 yield from use.ragged_edges_us(after_us, until_us)
 
     def kept_bits(self, metrics: Sequence[str], first_us: float, last_us: int) -> list[int]:

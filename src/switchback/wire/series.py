@@ -12,6 +12,7 @@ from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS, MAX_METRICS
 MAX_PROBLEMS = 24
 MAX_UNCERTAIN = 1 << 40
 MAX_PROBLEM_CHARACTERS = 300
+MAX_SELECTOR_CHARACTERS = 512
 UNTIL_READ_US = (1 << 53) - 1
 
 
@@ -34,6 +35,11 @@ class SeriesRule(msgspec.Struct, frozen=True, array_like=True):
     """`added` or `observed`, as the file declares it. Empty if it declares neither."""
     unit: str = ""
     """The metric's, to which every agent converts. Empty if the file declares none."""
+    spread_us: int = 0
+    """Set for the count by which a gauge is divided. It has `per` and no `series`, and its measurements are
+    what `per` counted in pieces of time no longer than this."""
+    is_mean: bool = False
+    """Of a gauge: each series has its own measurement, where a sum has one for each source."""
 
     @property
     def companions(self) -> tuple[str, ...]:
@@ -63,6 +69,8 @@ class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Metrics, each with the unit in which this source's values are sent."""
     lacks: Annotated[tuple[tuple[Label, Count], ...], Meta(max_length=MAX_METRICS)] = ()
     """Metrics that are sums, each with a bit for every term that none of the agent's sources has shown."""
+    central: bool = False
+    """It is a store of many processes' series, such as a Prometheus."""
 
 
 def is_same_start(one_us: int, other_us: int) -> bool:
@@ -96,6 +104,16 @@ def merged(spans: Iterable[Uncertain]) -> list[Uncertain]:
     return found
 
 
+class Vanishing(msgspec.Struct, frozen=True, array_like=True, gc=False, order=True):
+    """Series of one process ended, or began again, in a central store. Seals hold it, so append nothing."""
+
+    last_us: Instant
+    """Of their last sample."""
+    selector: Annotated[str, Meta(max_length=MAX_SELECTOR_CHARACTERS)]
+    """The name and the labels that they share."""
+    series: Annotated[int, Meta(ge=0, lt=1 << 32)]
+
+
 class SourceReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What a source's stream says in a batch. The source is the one with the stream's node name."""
 
@@ -112,3 +130,5 @@ class SourceReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """From a stream that is not the owner. They are named if the owner reads another process than it does."""
     ticks: tuple[Instant, Instant, Count] | None = None
     """The first and the last confirmed tick of a gauge, and how far from any of them its sample may lie."""
+    vanished: Annotated[tuple[Vanishing, ...], Meta(max_length=MAX_GROUPS)] = ()
+    """Each is told once, before the watermark passes it."""

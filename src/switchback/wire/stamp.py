@@ -2,19 +2,37 @@
 
 from collections.abc import Container, Iterable
 from enum import IntEnum
+from functools import lru_cache
 
 import msgspec
 
-from switchback.wire.limits import Count, Label
+from switchback.wire.limits import MAX_CANDIDATES, Count, Label
 
 
 class Arm(IntEnum):
+    """A number from 0 to `MAX_CANDIDATES`. Only the two that every experiment has are listed.
+
+    A version with candidates gives each number its name."""
+
     CONTROL = 0
     TREATMENT = 1
+
+    @classmethod
+    def _missing_(cls, value: object) -> "Arm | None":
+        return _FURTHER_ARMS.get(value)
 
     @property
     def label(self) -> str:
         return self.name.lower()
+
+
+def _further_arm(number: int) -> Arm:
+    arm = int.__new__(Arm, number)
+    arm._name_, arm._value_ = f"CANDIDATE_{number}", number
+    return arm
+
+
+_FURTHER_ARMS: dict[object, Arm] = {n: _further_arm(n) for n in range(len(Arm), MAX_CANDIDATES + 1)}
 
 
 class Status(IntEnum):
@@ -50,6 +68,39 @@ class Stamp(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The block in which the request began."""
     arm: Arm
     status: Status
+
+
+class _TokenStamp(Stamp, frozen=True):
+    """A node that knows only two arms reads any other as mixed, and skips these fields."""
+
+    real_arm: Arm | None = None
+    real_status: Status = Status.MIXED
+
+
+_token_decoder = msgspec.msgpack.Decoder(tuple[_TokenStamp, ...])
+
+
+def encode_token(stamps: Iterable[Stamp]) -> bytes:
+    """Stamps as they go from node to node."""
+    return msgspec.msgpack.encode(
+        [
+            _TokenStamp(s.experiment, s.version, s.block, Arm.CONTROL, Status.MIXED, s.arm, s.status)
+            if s.arm > Arm.TREATMENT
+            else s
+            for s in stamps
+        ]
+    )
+
+
+@lru_cache(maxsize=64)
+def decode_token(token: bytes) -> tuple[Stamp, ...]:
+    """Raises what msgspec does."""
+    return tuple(
+        Stamp(
+            s.experiment, s.version, s.block, s.real_arm or s.arm, s.real_status if s.real_arm else s.status
+        )
+        for s in _token_decoder.decode(token)
+    )
 
 
 def stamp_for(experiment: str, stamps: Iterable[Stamp]) -> Stamp | None:

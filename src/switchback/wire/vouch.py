@@ -35,7 +35,7 @@ class Cause(msgspec.Struct, frozen=True, array_like=True, gc=False):
     from_us: Instant
     to_us: Instant
     cause: Label
-    """`converging`, `other_write` or `stuck`. Servers pass on any word."""
+    """`converging`, `other_write`, `overwritten` or `stuck`. Servers pass on any word."""
 
 
 class CacheQuestion(msgspec.Struct, frozen=True, array_like=True):
@@ -46,6 +46,9 @@ class CacheQuestion(msgspec.Struct, frozen=True, array_like=True):
     treatment: dict[str, Any]
     rules: tuple[SeriesRule, ...] = ()
     """An agent that reads series says what these would read."""
+    candidates: dict[str, dict[str, Any]] = {}
+    """By name, the settings to try in place of `treatment`."""
+    may_evict: bool = False
 
 
 class CacheAnswer(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -55,6 +58,8 @@ class CacheAnswer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     problem: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)]
     tried_treatment: bool = False
     """The cache has said that it would take treatment."""
+    converges_us: Count = 0
+    """How long a flip may take, which the washout must cover. 0 if it is not known to take time."""
 
 
 class CacheFinding(msgspec.Struct, frozen=True):
@@ -64,6 +69,7 @@ class CacheFinding(msgspec.Struct, frozen=True):
     settings: tuple[str, ...]
     problem: str
     tried_treatment: bool = False
+    converges_us: int = 0
 
 
 class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -92,6 +98,8 @@ class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     the latest of any state, for an agent that stays. None if none of its agents has said."""
     returned_as: Count = 0
     """From a watchdog: the `instance` that answers at a retired cache's address."""
+    overwritten: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)] = ""
+    """Which deploy tool has lately put control back, and what would stop it."""
 
 
 class Duty(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -72,7 +72,7 @@ def of_servers(servers: Sequence[ServerStatus]) -> Iterator[Concern]:
         advice = "Bring back those that are down." if down else "`switchback audit NAME` names the blocks."
         yield Concern("server", f"{text} {advice}", urgent=True)
     if not down and (short := max((s.storage.short_packs or 0 for s in servers if s.storage), default=0)):
-        yield Concern("server", f"Repair is under way for {count(short, 'pack')} that lack a copy.")
+        yield Concern("server", f"Repair is under way for at least {count(short, 'pack')}.")
 
 
 def _servers(names: Sequence[str]) -> str:

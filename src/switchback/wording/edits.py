@@ -7,10 +7,12 @@ import msgspec
 
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.implied import without_implied
 from switchback.schedule.versions import History, Version
 from switchback.schedule.views import Summary
+from switchback.wording.candidates import describe_step
 from switchback.wording.format import instant, listed
-from switchback.wording.states import where_halted
+from switchback.wording.states import given_reason, where_halted
 
 MAX_CHANGES = 12
 
@@ -40,11 +42,14 @@ def describe_version(history: History, version: Version) -> str:
 def describe_halt(history: History, halted_us: int) -> str:
     where = where_halted(msgspec.structs.replace(Summary.of(history, halted_us), halted_us=halted_us))
     why = history.halted_itself
-    return f"{where}: {why}" if why else where
+    return f"{where}: {why}" if why else where + given_reason(history.halt_reason)
 
 
 def changes(old: Experiment, new: Experiment) -> Iterator[str]:
     """In the words of the experiment file."""
+    if old.screen and new.screen and len(new.screen.steps) > len(old.screen.steps):
+        yield describe_step(new.screen.steps[-1])
+        return
     for verb, names in (
         ("added", new.weights.keys() - old.weights),
         ("removed", old.weights.keys() - new.weights),
@@ -65,13 +70,17 @@ def changes(old: Experiment, new: Experiment) -> Iterator[str]:
 
 def _fields(experiment: Experiment, other: Experiment) -> Iterator[tuple[str, str]]:
     fields = msgspec.structs.asdict(experiment)
-    del fields["ramp_block"]  # No file has it.
+    del fields["ramp_block"], fields["layout"], fields["screen"]  # No file has them.
     yield "start", instant(fields.pop("start_us"))
     fields["duration_us"] = fields.pop("blocks") * experiment.block_us
     fields["clusters"] = {
         name: weight for name, weight in fields.pop("weights").items() if name in other.weights
     }
-    fields["metrics"] = {name: msgspec.structs.asdict(one) for name, one in experiment.metrics.items()}
+    listed_metrics = without_implied(experiment).metrics.items()
+    fields["metrics"] = {
+        name: msgspec.structs.asdict(one) | {"implied": None} for name, one in listed_metrics
+    }
+    fields["metrics"] |= dict.fromkeys(fields.pop("unguarded"), False)
     for name, value in fields.items():
         if name.endswith("_us") and value is not None:
             yield name.removesuffix("_us"), format_duration(value)

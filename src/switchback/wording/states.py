@@ -75,13 +75,18 @@ def standing(summary: Summary, phase: Phase) -> str:
             "after the backup lengthened the lease."
         )
     if summary.halted_us is not None and summary.leases_end_us is not None:
-        why = f", by itself: {summary.halted_itself}" if summary.halted_itself else ""
+        why = (
+            f", by itself: {summary.halted_itself}"
+            if summary.halted_itself
+            else given_reason(summary.halt_reason)
+        )
         return (
             f"Halted at {instant(summary.halted_us)}, {where_halted(summary)}{why}. Connected nodes run "
             f"control within a second, and cut-off nodes by {instant(summary.leases_end_us)}."
         )
     if phase in LIVE:
         running = f"Running block {summary.block:,} of {summary.blocks:,}, until {instant(summary.end_us)}."
+        running += f" It is screening {', '.join(summary.candidates)}." * (len(summary.candidates) > 1)
         return f"{running} {suspensions(summary)}" if summary.suspended else running
     if phase == "not_started":
         return f"Not started. It begins at {instant(summary.start_us)}."
@@ -89,13 +94,24 @@ def standing(summary: Summary, phase: Phase) -> str:
     return f"Its last block ended at {instant(summary.end_us)}{unsealed}."
 
 
+def given_reason(reason: str) -> str:
+    return f', with the reason "{reason}"' if reason else ""
+
+
 def suspensions(summary: Summary) -> str:
     told = (
-        f"Treatment has been suspended on {each.where} since {instant(each.from_us)}, because {each.trip}."
+        f"{each.candidate or 'Treatment'} has been suspended "
+        f"on {each.where} since {instant(each.from_us)}, because {each.why}."
         for each in summary.suspended
     )
-    outlooks = list(dict.fromkeys(each.trip.outlook for each in summary.suspended))
-    lasting = (each.trip for each in summary.suspended if each.recovered_us is None or each.relapsed)
+    dropped = "A candidate is dropped if it is the cause, and otherwise resumes."
+    is_screen, trips = len(summary.candidates) > 1, (each.trip for each in summary.suspended)
+    outlooks = list(
+        dict.fromkeys(dropped if is_screen and not each.lacks else each.outlook for each in trips)
+    )
+    lasting = (
+        each.trip for each in summary.suspended if each.recovered_us is None or each.stage == "interrupted"
+    )
     if any(not trip.lacks and trip.rule != "traffic_vanished" for trip in lasting):
         outlooks.append("To accept a new level, raise the metric's `margin`, and any limit.")
     return " ".join([*told, *outlooks])
@@ -127,7 +143,7 @@ def tell(story: Story) -> Told:
 
 
 def _suspended(story: Story, more: str) -> Told | None:
-    if not (story.seal and story.detail and story.seal.arm == Arm.TREATMENT.label):
+    if not (story.seal and story.detail and story.seal.arm != Arm.CONTROL.label):
         return None
     if not (suspended := sum(story.detail.slice_excluded.get(Status.SUSPENDED.label, ()))):
         return None

@@ -1,11 +1,13 @@
 """Which loss an install can bear now: it would lose nothing that was acknowledged, and carry on."""
 
-from collections.abc import Collection, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import Literal, NamedTuple
 
 from switchback.api.status import ServerStatus, Tolerance
-from switchback.segments.layout import Layout
+from switchback.segments.layout import Layout, region_of
 from switchback.wording.format import count, listed
+
+HOME_LOSS = "the clusters at home there lose their raw measurements and unsealed blocks, but no seal"
 
 
 class Part(NamedTuple):
@@ -25,9 +27,13 @@ class Copies(NamedTuple):
     exposed_packs: int = 0
     """Without the copies that an acknowledgement needs."""
     in_bucket: bool = False
+    homes: Collection[str] = ()
+    """The regions that keep their own clusters' raw measurements."""
 
 
-def tolerance_now(servers: Sequence[ServerStatus], etcd_problems: Mapping[str, str]) -> Tolerance:
+def tolerance_now(
+    servers: Sequence[ServerStatus], etcd_problems: Mapping[str, str], homes: Collection[str] = ()
+) -> Tolerance:
     """`etcd_problems` has every server with a seat, even one that has never been heard."""
     parts = {name: Part(name, "", False, True, not problem) for name, problem in etcd_problems.items()}
     unheard = parts.keys() - {server.name for server in servers}
@@ -46,7 +52,7 @@ def tolerance_now(servers: Sequence[ServerStatus], etcd_problems: Mapping[str, s
     elif not stores_seen:
         copies = Copies()
     elif checked == stores_seen and etcd_problems and not any(server.busy for server in servers):
-        copies = Copies(False, max(each.exposed_packs for each in checked), bool(checked[0].bucket))
+        copies = Copies(False, max(each.exposed_packs for each in checked), bool(checked[0].bucket), homes)
     return tolerance_of([part._replace(heard=part.name not in unheard) for part in parts.values()], copies)
 
 
@@ -60,8 +66,9 @@ def tolerance_of(parts: Sequence[Part], copies: Copies | None) -> Tolerance:
         )
     if copies.lost:
         return Tolerance("nothing", "Some of the install's data has no copy on a server that answers.")
-    zones = Layout({part.name: part.zone for part in parts if part.heard}).zones
-    layout = Layout({} if copies.in_bucket else zones)
+    places = Layout({part.name: part.zone for part in parts if part.heard})
+    zones = places.zones
+    layout = Layout({} if copies.in_bucket else zones, homes=copies.homes)
     if _harm(parts, layout, ()):
         return Tolerance("nothing", "Too few servers work to acknowledge anything.")
     if copies.exposed_packs:
@@ -69,31 +76,46 @@ def tolerance_of(parts: Sequence[Part], copies: Copies | None) -> Tolerance:
         return Tolerance("nothing", f"The install cannot bear a loss until repair has copied {packs}.")
     working = [part for part in parts if part.works or part.votes]
     needed = [part.name for part in working if _harm(parts, layout, [part.name])]
-    harms: dict[str, list[str]] = {}
-    for zone in sorted({part.zone for part in working if part.zone} if zones else ()):
-        if harm := _harm(parts, layout, [part.name for part in parts if part.zone == zone]):
-            harms.setdefault(harm, []).append(zone)
-    of_zones = [f"Without the zone {' or '.join(names)}, {harm}." for harm, names in harms.items()]
+    of_zones = _harms(parts, layout, "zone", str) if zones else []
     if needed:
         whom = "any server" if len(needed) == len(working) else f"any one of {listed(needed)}"
-        return Tolerance("nothing", " ".join([f"The install would stop at the loss of {whom}.", *of_zones]))
-    if zones and not harms:
-        return Tolerance("zone", "The install can bear the loss of any one zone.")
-    return Tolerance(
-        "server",
-        " ".join(["The install can bear the loss of any one server.", *(of_zones or [_no_zones(parts)])]),
-    )
+        what = "Some or all clusters" if layout.homes else "The install"
+        return Tolerance("nothing", " ".join([f"{what} would stop at the loss of {whom}.", *of_zones]))
+    if of_zones or not zones:
+        return _bearing("server", of_zones or [_no_zones(parts)])
+    of_regions = _harms(parts, layout, "region", region_of) if places.spans_regions else []
+    return _bearing("zone" if of_regions or not places.spans_regions else "region", of_regions)
+
+
+def _bearing(loss: Literal["region", "zone", "server"], why_no_more: Sequence[str]) -> Tolerance:
+    return Tolerance(loss, " ".join([f"The install can bear the loss of any one {loss}.", *why_no_more]))
+
+
+def _harms(parts: Sequence[Part], layout: Layout, kind: str, place_of: Callable[[str], str]) -> list[str]:
+    """What the loss of each zone would do, or of each region."""
+    harms: dict[str, list[str]] = {}
+    for place in sorted({place_of(part.zone) for part in parts if part.works or part.votes} - {""}):
+        if harm := _harm(parts, layout, [part.name for part in parts if place_of(part.zone) == place]):
+            harms.setdefault(harm, []).append(place)
+    return [f"Without the {kind} {' or '.join(places)}, {harm}." for harm, places in harms.items()]
 
 
 def _harm(parts: Sequence[Part], layout: Layout, lost: Collection[str]) -> str:
     """What the loss of those servers would do. Empty if nothing."""
     seats, left = sum(part.has_seat for part in parts), [part for part in parts if part.name not in lost]
     if 2 * sum(part.has_seat for part in parts if part.name in lost) > seats:
-        return "it stops, and may need a restore, since most of etcd's seats are there"
+        return "it stops, and may need a restore from a backup, since most of etcd's seats are there"
+    takes_a_home = any(home.zones.keys() <= set(lost) for home in layout.homes.values())
+    stops = f"{HOME_LOSS}, and it stops" if takes_a_home else "it loses nothing, but stops"
     if 2 * sum(part.votes for part in left) <= seats:
-        return "it loses nothing, but stops until etcd has a quorum"
-    if not layout.is_safe([part.name for part in left if part.works]):
-        return f"it loses nothing, but stops until it can sync {layout.needs}"
+        return f"{stops} until etcd has a quorum"
+    storing = {part.name for part in parts if part.works}
+    if not layout.is_safe(storing.difference(lost)):
+        return f"{stops} until it can sync {layout.needs}"
+    if takes_a_home:
+        return f"{HOME_LOSS}, and the others carry on"
+    if any(home.is_safe(storing) > home.is_safe(storing.difference(lost)) for home in layout.homes.values()):
+        return "it loses nothing, but the clusters at home in that region stop"
     return ""
 
 

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from switchback.analysis.report import Check, LabelEffect, MetricResult, Results
+from switchback.analysis.report import SHIP, Check, LabelEffect, MetricResult, Results, Verdict
 from switchback.schedule.versions import History
 from switchback.wording.format import count, label, number
 
@@ -38,7 +38,16 @@ def standing(results: Results, row: MetricResult) -> Standing:
     if results.verdict == "undecided" and row.verdict in ("better", "no_difference"):
         guarded = any(each.guard in ("unproven", "coarse", "blind") for each in results.metrics)
         return Standing("undecided", f"{label(row.verdict)} by itself" if guarded else "Undecided")
+    if results.only_so_far:
+        return Standing("undecided", f"{label(row.verdict)} so far")
     return Standing(row.verdict, label(row.verdict))
+
+
+def listed(verdict: Verdict, headline: str) -> Standing:
+    """The same for a list of experiments, which has only their first lines."""
+    if verdict == "better" and not headline.startswith(SHIP):
+        return Standing("undecided", "Better so far")
+    return Standing(verdict, label(verdict))
 
 
 def _of_guardrail(results: Results, row: MetricResult) -> Standing:
@@ -51,6 +60,8 @@ def _of_guardrail(results: Results, row: MetricResult) -> Standing:
             if row.guard == "safe"
             else Standing("worse", "Worse")
         )
+    if row.inferred:
+        return Standing("undecided", "Mostly absent")
     if row.guard == "safe":
         better = most < 0 and results.verdict != "undecided"
         return Standing("better", "Better") if better else Standing("no_difference", "Within its margin")
@@ -99,11 +110,15 @@ def _is_overruled(row: MetricResult) -> bool:
     return outside or short * row.effect < 0
 
 
+def _why_earlier(results: Results) -> str:
+    return "before the winner's own test" if results.winner else "before an edit"
+
+
 def left_out(results: Results) -> list[LeftOut]:
     """The sealed blocks that the numbers do not use."""
     spans = []
     if results.seals and results.seals.first_block:
-        spans.append(LeftOut(0, results.seals.first_block, "before an edit"))
+        spans.append(LeftOut(0, results.seals.first_block, _why_earlier(results)))
     for pair in pairs_set_aside(results):
         if spans and spans[-1][1:] == (2 * pair, "set aside"):
             spans[-1] = spans[-1]._replace(end_block=2 * pair + 2)
@@ -126,7 +141,7 @@ def omissions(results: Results) -> str:
     """It goes under the headline. Empty if nothing is left out."""
     parts = []
     if results.seals and results.seals.first_block:
-        parts.append(f"the {count(results.seals.first_block, 'block')} before an edit")
+        parts.append(f"the {count(results.seals.first_block, 'block')} {_why_earlier(results)}")
     if aside := len(pairs_set_aside(results)):
         parts.append(f"{count(aside, 'pair')} that {'was' if aside == 1 else 'were'} set aside")
     if suspended := results.suspended_pairs:
@@ -135,6 +150,8 @@ def omissions(results: Results) -> str:
 
 
 def evidence(results: Results) -> str:
+    if results.ranking and not results.winner:
+        return f"From {count(results.ranking.blocks, 'block')} of the screen."
     used = results.pairs - results.suspended_pairs - len(pairs_set_aside(results))
     pairs = count(used, "pair")
     if results.planned_pairs is not None:

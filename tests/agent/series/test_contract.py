@@ -152,3 +152,14 @@ def test_a_series_that_has_left_an_observable_gauge_is_not_named_for_ever():
         points += [point | {"attributes": attributes(queue="deleted")}] * (at_s < 50)
         bench.export(depth)
     assert all(to_s < 900 for _, to_s in bench.settle().named("depth"))
+
+
+@pytest.mark.parametrize("stalls_s", [{10: (3, 0)}, {10: (0, 5), 13: (0, 3)}], ids=["answer", "two pauses"])
+def test_steady_traffic_is_no_leap_after_a_stall(stalls_s):
+    """A slow answer has the count of when it was asked for."""
+    bench, at_s = Bench(ONE), 1
+    for reading in range(60):
+        takes_s, pause_s = stalls_s.get(reading, (0, 0))
+        bench.scrape(at_s, f'asked_total{{code="200"}} {(count := int(at_s * 1000))}\n', takes_s=takes_s)
+        at_s += takes_s + pause_s + 1 / 8
+    assert bench.settle().included("one")[0] == count - 1000

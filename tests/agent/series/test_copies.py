@@ -11,7 +11,7 @@ import pytest
 from switchback.agent.series.receiver import Receiver, _Line
 from switchback.agent.series.source import Source
 from switchback.errors import InputError, UnavailableError
-from tests.agent.series.meters import NODE, PYTHON, counter, level, request, same_bytes_as, us
+from tests.agent.series.meters import NODE, PYTHON, counter, level, request, us
 from tests.agent.series.test_gauges import MEMORY
 from tests.agent.series.test_increases import ONE
 from tests.agent.series.test_outages import Line, experiment
@@ -138,13 +138,28 @@ def test_exports_that_are_spread_over_two_collectors_are_counted_or_named_once(p
 
 @pytest.mark.parametrize(
     ("sdk", "start_s"),
-    [(PYTHON, FINE_S), pytest.param(NODE, 0, marks=same_bytes_as("two that began in one millisecond"))],
+    [(PYTHON, FINE_S), (NODE, 0)],
     ids=["fine", "rounded"],
 )
 def test_a_process_with_no_id_that_is_spread_over_two_collectors_is_not_counted_twice(port, sdk, start_s):
     vias = zip(TIMES_S, "xyxy", strict=True)
     count, named = port([part(at_s, "a", False, sdk | {"via": via}, start_s=start_s) for at_s, via in vias])
     assert count == 10 and named[0][0] <= 10 and named[0][1] >= 40
+
+
+@pytest.mark.parametrize("own", ["process.pid", "k8s.pod.name", "container.id"])
+def test_processes_that_say_they_are_two_both_count_though_they_share_every_millisecond(port, own):
+    requests = [part(at_s, "a", False, NODE | {own: each}) for at_s in TIMES_S for each in "12"]
+    assert port(requests) == (80, [])
+
+
+def test_hosts_that_share_one_start_by_chance_lose_only_its_first_value(port):
+    def export(at_s, host):
+        points = (1, at_s + host, at_s, {"route": "a"}), (2 + host, at_s + host, at_s, {"route": "b"})
+        return at_s + host + 0.1, request(counter("asked_total", *points), **NODE | {"host.name": str(host)})
+
+    count, named = port([export(at_s, host) for at_s in TIMES_S for host in (0, 1)])
+    assert count == 150 and named[-1][1] < 12
 
 
 def test_a_process_with_no_id_that_moves_to_another_collector_loses_only_its_first_value_there(port):
@@ -154,10 +169,9 @@ def test_a_process_with_no_id_that_moves_to_another_collector_loses_only_its_fir
     )
 
 
-@same_bytes_as("a retry")
-def test_providers_with_one_resource_that_count_alike_in_the_same_millisecond_both_count(port):
+def test_providers_with_one_resource_that_count_alike_in_the_same_millisecond_are_named(port):
     count, named = port([part(at_s, "a", True, NODE | ID) for at_s in TIMES_S for _ in range(2)])
-    assert count == 80 or named
+    assert count == 40 and named[0][0] <= 0.1 and named[0][1] >= 40
 
 
 @pytest.mark.parametrize("ids", ["ab", "aa"], ids=["a proxy", "workers with one id"])
@@ -178,7 +192,7 @@ def test_open_connections_show_several_writers_unless_they_also_carry_other_sour
 
 @pytest.mark.parametrize(
     "resource",
-    [NODE | ID, PYTHON, pytest.param(NODE, marks=same_bytes_as("two processes with equal gauges"))],
+    [NODE | ID, PYTHON, NODE],
     ids=["an id", "fine times", "neither"],
 )
 def test_a_gauge_alone_that_comes_through_two_collectors_is_named(port, resource):

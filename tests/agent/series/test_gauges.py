@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from switchback.analysis.from_series import _over_time
-from switchback.analysis.table import Series, Totals
+from switchback.analysis.inputs.from_series import _over_time
+from switchback.analysis.inputs.table import Series, Totals
 from switchback.schedule.experiment import Metric
 from tests.agent.series.meters import Bench, attributes, counter, gauge, level, ratio, us
 

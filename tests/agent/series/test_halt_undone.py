@@ -14,4 +14,6 @@ def test_only_what_was_read_before_the_halt_was_undone_stays_excluded():
     past.remember(GrantState((replace(running, halted=True),)), 3 * S)
     past.remember(GrantState((running,)), 5 * S)
     assert not past.grants["e"].halted
-    assert [past.was_suspended("e", (at * S, (at + 1) * S)) for at in (1, 4, 5)] == [True, True, False]
+    for arm in 0, 1:
+        found = [past.was_suspended("e", arm, (at * S, (at + 1) * S)) for at in (1, 4, 5)]
+        assert found == [True, True, False]

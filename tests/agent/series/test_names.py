@@ -14,7 +14,18 @@ from switchback.agent.series.scraper import _page
 from switchback.agent.series.units import spellings
 from switchback.errors import InputError
 from switchback.wire.series import SeriesRule
-from tests.agent.series.meters import Bench, Line, counter, gauge, level, ratio, rules, same_bytes_as, us
+from tests.agent.series.meters import (
+    ERROR,
+    Bench,
+    Line,
+    counter,
+    gauge,
+    level,
+    ratio,
+    rules,
+    same_bytes_as,
+    us,
+)
 from tests.agent.series.test_matching import twice
 
 TOOK = SeriesRule("took", "took", "", 1.0, ("low", "high"))
@@ -197,6 +208,15 @@ def test_a_whole_page_counts_in_full_and_one_with_a_length_may_lose_a_series(has
         text = 'depth{queue="a"} 1\n' + 'depth{queue="b"} 1\n' * (at_s <= last_s)
         bench.scrape(at_s, text, has_length=has_length)
     assert bench.settle().included("depth") == (30, total) and not bench.named("depth")
+
+
+@pytest.mark.parametrize(("has_length", "errors"), [(True, 7), (False, 0)])
+def test_a_counter_that_a_cut_page_may_have_hidden_brings_no_past(has_length, errors):
+    bench = Bench(ERROR)
+    for at_s in 0, 10, 20, 30:
+        text = f'asked_total{{code="200"}} {100 * at_s}\n' + 'asked_total{code="500"} 7\n' * (at_s > 10)
+        bench.scrape(at_s, text, started_s=-900, has_length=has_length)
+    assert bench.settle().included("error")[1] == errors and bool(bench.named("error")) != has_length
 
 
 @pytest.mark.parametrize(

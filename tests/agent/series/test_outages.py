@@ -298,3 +298,15 @@ def test_a_name_that_was_ambiguous_in_one_experiment_is_free_in_the_next(line):
     line.now_s = 4000
     line.grant(source)
     assert not meanings
+
+
+def test_an_idle_source_that_reported_nothing_while_time_was_ahead_counts_afterwards(line):
+    source, rows, ahead_us = line.source(), [], us(3600)
+    source.spool.on_rows = rows.extend
+    line.grant(source)
+    source.report_now()
+    source.on_fix(Fix(line.monotonic_us(), Interval(ahead_us, ahead_us), 0))
+    source.rest(patience_us=0)
+    line.grant(source, experiment("e", ratio("asked", "asked", "asked"), 0, 60))
+    line.scrape(source, 30, is_answered=True)
+    assert rows

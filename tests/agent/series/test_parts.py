@@ -275,7 +275,7 @@ def test_bad_options_are_refused_with_their_cause(cli, options, cause):
         ('series = "x", gauge = "sum", counter = "added"', "no counter"),
         ('gauge = "sum"', "apply to a series"),
         ('series = "x", gauge = "max"', "not a choice"),
-        ('series = "x", per = "y", gauge = "mean"', "mean over time"),
+        ('series = "x", per = "y", gauge = "mean"', "of the whole cluster"),
         ('series = "x", gauge = "sum", halt_above = 9', "too late for a limit"),
         ("series = '{__name__=~\"x.*\"}'", "one metric exactly"),
     ],

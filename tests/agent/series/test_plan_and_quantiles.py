@@ -13,9 +13,9 @@ import pytest
 from switchback.agent.series.points import Point, Series
 from switchback.agent.series.rows import Columns
 from switchback.agent.series.rules import rules_of
-from switchback.analysis.intervals import Look
-from switchback.analysis.quantiles import across_buckets, quantile_effect
-from switchback.analysis.table import Histograms
+from switchback.analysis.estimates.intervals import Look
+from switchback.analysis.estimates.quantiles import across_buckets, quantile_effect
+from switchback.analysis.inputs.table import Histograms
 from switchback.wire.series import SeriesRule
 
 BOUNDS = [-math.inf, 5, 10, 25, 50, 100, 250, 500, math.inf]

@@ -3,6 +3,7 @@
 from verification.calibration.suites import (
     buckets,
     caches,
+    candidates,
     coverage,
     halting,
     labels,
@@ -17,6 +18,7 @@ from verification.calibration.suites import (
     power,
     rare_loss,
     recorded,
+    regions,
     relative,
     set_aside,
     speed,
@@ -27,6 +29,7 @@ from verification.calibration.suites import (
 
 SUITES = (
     launch,
+    candidates,
     statistics,
     stalls,
     neighbours,
@@ -46,6 +49,7 @@ SUITES = (
     set_aside,
     labels,
     recorded,
+    regions,
     peer,
     speed,
 )

@@ -8,13 +8,13 @@ from typing import Literal, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from switchback.analysis.halting.before import Before
-from switchback.analysis.halting.recent import RecentBlocks
-from switchback.analysis.halting.suspending import Suspender
 from switchback.clock import SECOND_US
 from switchback.ledger.fold import infinities_of, presence_of
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.versions import History
+from switchback.server.watch.rules.before import Before
+from switchback.server.watch.rules.recent import RecentBlocks
+from switchback.server.watch.rules.suspending import Suspender
 from verification.calibration import layout
 from verification.calibration.harness import new_seed
 from verification.calibration.layout import Floats, Lengths
@@ -238,7 +238,7 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
             levels, suspender = suspender.monitor.levels(), Suspender(version, now_us)
             suspender.monitor.recall(recent.typical())
             if fleet.stores_levels:
-                suspender.monitor.restore(levels)
+                suspender.monitor.restore(levels, is_fresh=True)
             continue
         suspensions, trip = suspender.look(history, reading.transpose(1, 2, 0), now_us)
         history = replace(history, suspensions=suspensions)

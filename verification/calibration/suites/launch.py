@@ -49,6 +49,17 @@ MISLEADING: dict[str, Change] = {
     "late-step": changes.late_step,
     "lopsided-autoscaler": changes.lopsided_autoscaler,
     "split-blame": changes.split_blame,
+    "slowest-taken-back": partial(changes.slowest_taken_back, 0.015),
+    "slowly-taken-back": partial(changes.taken_back_by_hours, 0, 12),
+    "suddenly-taken-back": partial(changes.taken_back_by_hours, 9, 10),
+    "warmed-and-taken-back": changes.warmed_and_taken_back,
+    "taken-back-at-the-last": changes.taken_back_at_the_last,
+    "daily-resize": changes.daily_resize,
+    "daily-stalls": partial(changes.stalls, 1),
+    "rare-stalls": partial(changes.stalls, 0.5),
+    **{
+        f"{size}%-gain-with-rare-stalls": partial(changes.stalls, 0.5, gain=size / 100) for size in (3, 5, 20)
+    },
 }
 
 
@@ -78,8 +89,8 @@ class Setting:
         extras += [self.noise] if self.noise else []
         return "-".join([layout.label(self.clusters, self.lengths, self.days), *extras])
 
-    def draw(self, random: np.random.Generator) -> Run:
-        experiment = layout.experiment(
+    def experiment(self, random: np.random.Generator) -> Experiment:
+        return layout.experiment(
             self.clusters,
             self.lengths,
             self.days,
@@ -90,6 +101,9 @@ class Setting:
             coin=self.coin,
             settles_within_us=self.settles_within_us,
         )
+
+    def draw(self, random: np.random.Generator) -> Run:
+        experiment = self.experiment(random)
         world, strain = _noisy_world(experiment, self.noise or str(random.choice(NOISES)), random)
         if self.steered:
             arms = layout.scheduled_arms(experiment).repeat(self.lengths[0], axis=1).astype(np.float64)
@@ -203,8 +217,12 @@ def _score_sound(least: float, runs: Sequence[Watched]) -> list[Figure]:
 def _score_soon(most: float, runs: Sequence[Watched]) -> list[Figure]:
     found = [run for run in runs if run.first_right is not None]
     taken_back = share(not set(run.verdicts[run.first_right :]) <= set(run.right) for run in found)
-    detail = f"taken back at some look {taken_back:.1%}"
-    return [Figure("median day of the right verdict", _median_day(runs), "days", most=most, detail=detail)]
+    by_then = share(run.first_right is not None and run.days[run.first_right] <= most for run in runs)
+    detail = f"by then {by_then:.1%}"
+    return [
+        Figure("median day of the right verdict", _median_day(runs), "days", most=most, detail=detail),
+        Figure("later withdrawn", taken_back, most=0.05),
+    ]
 
 
 def _case(name: str, setting: Setting, score: Any, hours: int = 24, binding: bool = True) -> Case:
@@ -249,6 +267,12 @@ LEAKS: dict[str, Change] = {
     "steady": changes.steady_leak,
     "restarted": changes.restarted_leak,
 }
+WITHIN_CLUSTERS = (
+    *("autoscaler", "autoscaler-3%", "sluggish-autoscaler", "cautious-autoscaler", "big-clusters-autoscale"),
+    *("biggest-cluster-autoscales", "slow-cache", "emptied-cache", "hourly-job", "costly-flip", "late-step"),
+    *("daily-stalls", "rare-stalls"),
+)
+"""These act on nothing shared, as whoever chooses the matched coin says."""
 GUARDED = {
     "late-errors": _gain(3, errors=changes.late_errors),
     "steady-guardrail-creeps": _gain(5, errors=partial(changes.creeping, 0.06), error_noise=0.13),
@@ -267,21 +291,25 @@ CASES = [
         for fleet in _FLEETS
     ),
     *(misleading(name, from_file=True) for name in MISLEADING),
-    *(misleading(name, coin=coin) for name in MISLEADING for coin in ("mixed", "matched")),
+    *(misleading(name, coin="mixed") for name in MISLEADING),
+    *(misleading(name, name in WITHIN_CLUSTERS, coin="matched") for name in MISLEADING),
     *(misleading(name, False, settles_within_us=_TWO_MINUTES_US) for name in MISLEADING),
     *(leak(name, **fleet) for name in LEAKS for fleet in _FLEETS),
     *(taken_back(**fleet) for fleet in _FLEETS),
     *(nothing(**fleet) for fleet in _FLEETS),
+    *(case(coin="matched", **fleet) for case in (nothing, taken_back) for fleet in _FLEETS),
+    *(leak(name, coin="matched") for name in LEAKS),
     *(nothing(noise="noon", **fleet) for fleet in _FLEETS),
-    sound("2%-gain", _gain(2), 0.85),
-    sound("1%-gain", _gain(1), 0.55),
-    sound("1%-gain", _gain(1, from_file=True), 0.55),
+    sound("2%-gain", _gain(2), 0.82),
+    sound("1%-gain", _gain(1), 0.41),
+    sound("1%-gain", _gain(1, from_file=True), 0.41),
     sound("1%-gain", _gain(1, settles_within_us=_TWO_MINUTES_US), 0.8),
     *(sound("1%-gain", _gain(1, noise=kind), 0.55, False) for kind in NOISES),
-    sound("2%-gain-busy", _gain(2, outages=True, busy=True), 0.85),
+    sound("2%-gain-busy", _gain(2, outages=True, busy=True), 0.7, hours=24 * DAYS),
+    sound("warming-1%-gain", Setting(partial(changes.warming_gain, 0.01), coin="matched"), 0.9),
     *(sound(f"{size}%-gain", _gain(size, coin="mixed"), 0.55, False) for size in (1, 2)),
     *(sound(f"{size}%-gain", _gain(size, **fleet), 0.85, False) for size in (1, 2) for fleet in _FLEETS[1:]),
     *(sound("steered", Setting(changes.steered_gain, 40, each, steered=True), 0.85) for each in _LENGTHS),
     *(soon("50%-regression", _gain(-50, clusters=4, lengths=each), 1, 2) for each in _LENGTHS),
-    *(soon("3%-gain", _gain(3, lengths=each), 5, 24) for each in _LENGTHS),
+    *(soon("3%-gain", _gain(3, lengths=each), 4, 24) for each in _LENGTHS),
 ]

@@ -10,7 +10,8 @@ from functools import partial
 import numpy as np
 from msgspec import structs
 
-from switchback.schedule.experiment import MINUTE_US, Experiment
+from switchback.schedule.assignment import Coin
+from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US, Experiment
 from verification.calibration import changes, estimator, layout
 from verification.calibration.changes import HOUR
 from verification.calibration.harness import Case, Figure, share
@@ -85,9 +86,15 @@ _KINDS: dict[str, tuple[changes.Change, int, Callable[..., list[Figure]]]] = {
 }
 
 
-def case(kind: str, company: Company, lengths: layout.Lengths = (60, 30), declared: bool = False) -> Case:
+def case(
+    kind: str,
+    company: Company,
+    lengths: layout.Lengths = (60, 30),
+    declared: bool = False,
+    coin: Coin = DEFAULT_COIN,
+) -> Case:
     change, looks, score = _KINDS[kind]
-    setting = Setting(change, 4, lengths, settles_within_us=0 if declared else None)
+    setting = Setting(change, 4, lengths, coin=coin, settles_within_us=0 if declared else None)
     name = f"neighbours/{kind}/{company.label()}/{setting.label()}"
     return Case(name, partial(_trial, setting, company, looks), score)
 
@@ -100,4 +107,6 @@ CASES = [
     *(case("3%-gain", Company(count, 0, hours)) for count, hours in ((0, 0), (1, 0), (10, 0), (10, 24))),
     *(case(kind, Company(n, n, 0, True)) for kind in ("nothing", "3%-gain") for n in (1, 10)),
     *(case(kind, Company(n, n, 0), declared=True) for kind in ("nothing", "3%-gain") for n in (1, 10)),
+    *(case("nothing", Company(n, n, 0), coin="matched") for n in (0, 1, 10)),
+    case("nothing", Company(0, 0, 0)),
 ]

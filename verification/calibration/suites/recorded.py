@@ -59,8 +59,16 @@ def _trial(clusters: int, settles_within_us: int | None, random: np.random.Gener
         settles_within_us=settles_within_us,
     )
     effect = estimator.detectable(np.ones(values.shape), values, ROW_MINUTES * MINUTE_US, experiment)
-    runs = (_run(experiment, values, *each) for each in ((-effect,), (0.0,), (-effect, 1.5 * effect)))
-    return tuple(Answer.of(estimator.at_end(run), run) for run in runs)
+    gain, nothing, lost = (
+        _run(experiment, values, *each) for each in ((-effect,), (0.0,), (-effect, 1.5 * effect))
+    )
+    return Answer.of(estimator.at_end(gain), gain), _watch(nothing, "better", "worse"), _watch(lost, "better")
+
+
+def _watch(run: Run, *wrong: str) -> Answer:
+    """The first daily look that is wrong, or else the last."""
+    looks = list(estimator.after_every_pair(run, run.experiment.blocks // 2 // DAYS))
+    return Answer.of(next((each for each in looks if each.verdict in wrong), looks[-1]), run)
 
 
 def _score(runs: Sequence[tuple[Answer, ...]]) -> list[Figure]:

@@ -40,6 +40,11 @@ class Scene(NamedTuple):
         return flags
 
     @property
+    def flipped(self) -> Floats:
+        """1 in the first block of each stay on treatment."""
+        return np.where(np.rint(self.treated_hours * BLOCKS_AN_HOUR) == 1, 1.0, 0.0)
+
+    @property
     def first(self) -> Floats:
         """1 in the busiest cluster."""
         return np.where(np.indices(self.hours.shape)[0] == 0, 1.0, 0.0)
@@ -55,6 +60,8 @@ class Unseen(NamedTuple):
     hung: ArrayLike = 0.0
     """So many more are."""
     deaths: ArrayLike = 0.0
+    down: ArrayLike = 0.0
+    """The share that seals name as lost."""
 
 
 def _dips(scene: Scene) -> Floats:
@@ -100,6 +107,20 @@ def _daily_steps(scene: Scene) -> Unseen:
     return Unseen(load=scene.random.lognormal(0, 0.15, DAYS)[(scene.hours // 24).astype(int)])
 
 
+def _down_for_a_day(scene: Scene) -> Unseen:
+    """It is the cluster of a request at random."""
+    clusters, start = len(scene.hours), scene.random.uniform(0, 24 * (DAYS - 1))
+    own = np.arange(clusters) == scene.random.choice(clusters, p=layout.traffic_shares(clusters))
+    return Unseen(down=own[:, None] & (scene.hours >= start) & (scene.hours < start + 24))
+
+
+def _crashed_for_a_day(scene: Scene) -> Unseen:
+    """The same data, but a leak causes it, after so long on treatment. A launch would meet it again."""
+    clusters, after = len(scene.hours), scene.random.uniform(24, 72)
+    own = np.arange(clusters) == scene.random.choice(clusters, p=layout.traffic_shares(clusters))
+    return Unseen(down=own[:, None] & (scene.treated_hours > after) & (scene.treated_hours <= after + 24))
+
+
 def _sampling(scene: Scene) -> Unseen:
     """Health checks begin and are never recorded. They are a greater share at night."""
     return Unseen(unrecorded=0.1 + 0.05 * np.sin(2 * np.pi * (scene.hours / 24 + scene.random.random())))
@@ -108,6 +129,9 @@ def _sampling(scene: Scene) -> Unseen:
 HARMS: dict[str, Callable[[Scene], Unseen]] = {
     "crash-in-every-block": lambda s: Unseen(deaths=1.0 * (s.treated_hours > 0)),
     "one-crash-amid-churn": lambda s: Unseen(deaths=_churn(s) + s.first * (s.treated_hours > 0)),
+    "crash-at-each-flip": lambda s: Unseen(
+        deaths=s.first * (s.random.poisson(1 / BLOCKS_AN_HOUR, s.hours.shape) + s.flipped)
+    ),
     "crashes-after-45h": lambda s: Unseen(deaths=_churn(s) + 2 * (s.treated_hours > 45)),
     "0.5%-unrecorded": lambda s: Unseen(unrecorded=0.005 * (s.treated_hours > 0)),
     "10%-unrecorded-after-40h": lambda s: Unseen(unrecorded=0.1 * (s.treated_hours > 40)),
@@ -115,6 +139,7 @@ HARMS: dict[str, Callable[[Scene], Unseen]] = {
     "wedged-among-dips": _wedged,
     "partly-wedged-after-40h": _partly_wedged,
     "drained-after-36h": _drained,
+    "crashed-for-a-day": _crashed_for_a_day,
 }
 SOUND: dict[str, Callable[[Scene], Unseen]] = {
     "calm": lambda s: Unseen(),
@@ -130,6 +155,9 @@ SOUND: dict[str, Callable[[Scene], Unseen]] = {
     "bursts": lambda s: Unseen(load=1 + 5 * s.by_chance(0.2, 3)),
     "idles-at-random": lambda s: Unseen(load=1 - s.first * s.by_chance(0.2, 4)),
     "idles-amid-churn": lambda s: Unseen(load=1 - s.first * s.by_chance(0.2, 4), deaths=_churn(s)),
+    "all-idle-together": lambda s: Unseen(load=1 - s.by_chance(0.2, 4)),
+    "each-idles": lambda s: Unseen(load=1 - s.by_chance(0.2, 4, len(s.hours))),
+    "down-for-a-day": _down_for_a_day,
     "holiday": lambda s: Unseen(load=np.where(s.hours // 24 == s.random.integers(DAYS), 0.7, 1)),
 }
 
@@ -137,7 +165,7 @@ SOUND: dict[str, Callable[[Scene], Unseen]] = {
 def case(name: str, clusters: int, counted: bool = True) -> Case:
     label = f"unseen/{name}/{layout.label(clusters, LENGTHS, DAYS)}{'' if counted else '-uncounted'}"
     score = _score_harm if name in HARMS else _score_sound
-    return Case(label, partial(_trial, name, clusters, counted), score, binding=counted)
+    return Case(label, partial(_trial, name, clusters, counted), score, binding=counted or name in SOUND)
 
 
 def _trial(name: str, clusters: int, counted: bool, random: np.random.Generator) -> tuple[str, set[str]]:
@@ -146,7 +174,8 @@ def _trial(name: str, clusters: int, counted: bool, random: np.random.Generator)
     blocks = np.indices(arms.shape)[1]
     stay = blocks - np.maximum.accumulate(np.where(arms, -1, blocks), axis=1)
     unseen = (HARMS | SOUND)[name](Scene(random, blocks / BLOCKS_AN_HOUR, stay / BLOCKS_AN_HOUR))
-    load, lost, hung, deaths = (np.broadcast_to(np.asarray(each, float), arms.shape) for each in unseen)
+    load, lost, hung, deaths, down = (np.broadcast_to(np.asarray(each, float), arms.shape) for each in unseen)
+    world = world.losing(down)
     begun = world.requests * load[..., None]
     latency = mean("latency_ms", world.strain(), -GAIN * arms[..., None].astype(np.float64))
     run = replace(world, requests=begun * (1 - lost[..., None])).observe(arms, {"latency_ms": latency}, {})
@@ -168,7 +197,7 @@ def _score_harm(outcomes: Sequence[tuple[str, set[str]]]) -> list[Figure]:
 
 def _score_sound(outcomes: Sequence[tuple[str, set[str]]]) -> list[Figure]:
     withheld = share(verdict == "withheld" for verdict, _ in outcomes)
-    return [Figure("withheld", withheld, most=0.10, detail=_detail(outcomes))]
+    return [Figure("withheld", withheld, most=0.05, detail=_detail(outcomes))]
 
 
 CASES = [

@@ -15,9 +15,9 @@ from switchback.fleet.spec import expand_addresses, split_address
 from switchback.fleet.witness import wall_us
 from switchback.schedule.durations import format_instant, parse_duration_us
 from verification.scenarios.findings import show
-from verification.scenarios.large import machine, observer, sampler
+from verification.scenarios.large import alone, machine, observer, sampler, split
 from verification.scenarios.large.gathered import Gathered
-from verification.scenarios.large.plan import LOAD_FROM, Plan, read
+from verification.scenarios.large.plan import BLOCKS, CUT, HEAL, LOAD_FROM, Plan, read
 from verification.scenarios.large.report import report
 
 
@@ -38,14 +38,17 @@ def commands() -> None:
 
 @commands.command("plan")
 @click.argument("file", type=Path)
-@click.option("--machines", required=True, help="HOST:PORT,... of the fleet's, or 'host{4..999}:7400'.")
-@click.option("--observer", required=True, help="HOST:PORT. That UDP port is used on the servers too.")
+@click.option("--machines", default=alone.MACHINES, help="The fleet's HOST:PORT,... or 'host{4..999}:7400'.")
+@click.option("--observer", default=alone.OBSERVER, help="HOST:PORT. The servers use that UDP port too.")
 @click.option("--clusters", default=40)
 @click.option("--nodes", default=3000)
 @click.option("--rate", default=2_000_000.0)
 @click.option("--joiners", default=400)
 @click.option("--nodes-per-process", default=1)
 @click.option("--block", default="10s")
+@click.option("--blocks", default=BLOCKS)
+@click.option("--cut-blocks", default=HEAL - CUT, help="For how long the busiest cluster is cut off.")
+@click.option("--declared", is_flag=True, help="Use the matched coin, and `settles_within` of one washout.")
 @click.option("--start-in", default="3m", help="From now until the load begins.")
 @click.option(
     "--skew", default="0s", help="Spread the nodes' own wall clocks, if you cannot step the machines'."
@@ -56,15 +59,15 @@ def write_plan(
     file: Path, machines: str, block: str, start_in: str, skew: str, as_json: bool, **sizes: Any
 ) -> None:
     """Write the file that every machine needs, and show it."""
-    block_us = parse_duration_us(block)
-    start_us = wall_us() + parse_duration_us(start_in) - round(LOAD_FROM * block_us)
     plan = Plan(
-        start_us=-(-start_us // SECOND_US) * SECOND_US,
-        block_us=block_us,
+        start_us=0,
+        block_us=parse_duration_us(block),
         machines=expand_addresses(machines),
         skew_s=parse_duration_us(skew) / SECOND_US,
         **sizes,
     )
+    start_us = wall_us() + parse_duration_us(start_in) - plan.event_us(LOAD_FROM)
+    plan = msgspec.structs.replace(plan, start_us=-(-start_us // SECOND_US) * SECOND_US)
     file.write_bytes(msgspec.json.encode(plan))
     _show_plan(plan, as_json)
 
@@ -101,6 +104,24 @@ def observe(plan: Plan, out: Path) -> None:
 def run_machine(plan: Plan, index: int, out: Path) -> None:
     """On each machine of the fleet: run its nodes, and replay its caches."""
     machine.run(plan, index, out)
+
+
+@commands.command("alone")
+@click.argument("file", type=Path)
+@click.option("--data", type=Path, required=True, callback=_made, help="An empty folder for the servers.")
+@_out
+def run_alone(file: Path, data: Path, out: Path) -> None:
+    """On one machine: play every part and cause every fault, in network namespaces."""
+    alone.run(file, data, out)
+
+
+@commands.command("split")
+@_plan
+def show_split(plan: Plan) -> None:
+    """Anywhere: replay the plan's requests with the policies split by session. It needs no run."""
+    truth, found = split.replayed(plan)
+    effect, low, high = (f"{100 * each:+.3f}" for each in found)
+    say(f"Points of hit rate. The truth: {100 * truth:+.3f}. By session: {effect}, from {low} to {high}.")
 
 
 @commands.command("report")

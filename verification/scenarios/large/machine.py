@@ -1,9 +1,12 @@
 """One machine's part of the fleet, boiled down to a record of a few kB."""
 
 import contextlib
+import multiprocessing
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -23,7 +26,7 @@ from switchback.fleet.witness import Diary
 from switchback.schedule.versions import History
 from switchback.wire.stamp import Status
 from verification.scenarios.large import records, reference
-from verification.scenarios.large.plan import BLOCKS, CONTROL, LOAD_TO, TREATMENT, Plan
+from verification.scenarios.large.plan import CONTROL, LOAD_TO, TREATMENT, Plan
 from verification.scenarios.large.records import Flip, Joiner, Machine, Replay
 from verification.scenarios.waits import answer_waits
 
@@ -43,7 +46,7 @@ def run(plan: Plan, index: int, out: Path) -> None:
         with tempfile.TemporaryDirectory(prefix="switchback-keys-") as keys_dir:
             spec = replace(spec, keys_dir=keys_dir)
             records.write(record := _serve(plan, spec, load_config()), file)
-            records.write(replace(record, replays=list(_replays(spec))), file)
+            records.write(replace(record, replays=_replays(spec)), file)
     except (SwitchbackError, OSError) as error:
         if not file.exists():
             records.write(Machine(problem=str(error)), file)
@@ -82,7 +85,7 @@ def _serve(plan: Plan, spec: FleetSpec, config: ClientConfig) -> Machine:
 
 def _await_observer(plan: Plan, clock: reference.Probe, config: ClientConfig) -> History:
     """The schedule is read once, because a thousand machines that polled it would load the servers."""
-    while _CLOCK.wall_us() < plan.at_us(BLOCKS):
+    while _CLOCK.wall_us() < plan.at_us(plan.blocks):
         if len(clock.fixes) < FIRST_FIXES:
             time.sleep(ASK_TIME_EVERY_S / 10)
             continue
@@ -102,9 +105,9 @@ class _Gauges:
         self._plan, self._spec = plan, spec
 
     def read(self, _: object) -> None:
-        if (now_us := self._spec.true_us()) < self._plan.at_us(BLOCKS / 2):
+        if (now_us := self._spec.true_us()) < self._plan.at_us(self._plan.blocks / 2):
             self.wall_error_us = _CLOCK.wall_us() - now_us
-        if now_us < self._plan.at_us(LOAD_TO) - SECOND_US:
+        if now_us < self._plan.event_us(LOAD_TO) - SECOND_US:
             memory = psutil.virtual_memory()
             self.memory_bytes = max(self.memory_bytes, memory.total - memory.available)
             self.cpu_percents.append(round(psutil.cpu_percent()))
@@ -133,7 +136,11 @@ def _joiners(fleet: Fleet) -> Iterator[Joiner]:
             yield Joiner(confirmed.by_us - fleet.late_spawn_us, confirmed.by_us - diary.opened_us)
 
 
-def _replays(spec: FleetSpec) -> Iterator[Replay]:
-    for cache in layout.local_caches(spec):
-        control, requests = replay.served_hits(spec, cache, parse_policy(CONTROL))
-        yield Replay(requests, control, replay.served_hits(spec, cache, parse_policy(TREATMENT))[0])
+def _replays(spec: FleetSpec) -> list[Replay]:
+    with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as pool:
+        return list(pool.map(partial(_replay, spec), layout.local_caches(spec)))
+
+
+def _replay(spec: FleetSpec, cache: layout.CachePlan) -> Replay:
+    control, requests = replay.served_hits(spec, cache, parse_policy(CONTROL))
+    return Replay(requests, control, replay.served_hits(spec, cache, parse_policy(TREATMENT))[0])

@@ -12,7 +12,7 @@ from switchback.fleet.spec import split_address
 from switchback.fleet.witness import wall_us
 from verification.scenarios import judge, outside
 from verification.scenarios.large import records, reference
-from verification.scenarios.large.plan import BLOCKS, Plan
+from verification.scenarios.large.plan import Plan
 
 
 def run(plan: Plan, out: Path) -> None:
@@ -29,8 +29,8 @@ def _watch(plan: Plan, out: Path) -> None:
     """The record is written before the audit too, which takes longest."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     experiment, watched = plan.experiment, out / records.watch_file(plan.name)
-    deadline_us = plan.at_us(BLOCKS) + 2 * experiment.missing_after_us
-    needed = {(cluster, block) for cluster in experiment.weights for block in range(BLOCKS)}
+    deadline_us = plan.at_us(plan.blocks) + 2 * experiment.missing_after_us
+    needed = {(cluster, block) for cluster in experiment.weights for block in range(plan.blocks)}
     reads = outside.watch(
         plan.name, watched, lambda reader: len(reader.seals) == len(needed) or wall_us() > deadline_us
     )

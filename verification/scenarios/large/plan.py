@@ -11,21 +11,13 @@ from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.fleet import layout
 from switchback.fleet.spec import TICK_S, FleetSpec, split_address
-from switchback.schedule.experiment import Experiment, Metric
+from switchback.schedule.experiment import DEFAULT_COIN, Experiment, Metric
 
 CONTROL, TREATMENT = "allkeys-lru", "allkeys-lfu"
 BLOCKS = 24
-# These count blocks from the experiment's start.
-LOAD_FROM, STEP, JOIN, CUT, HEAL, POWER_CUT, RESTART, LOAD_TO = (
-    -1.5,
-    1,
-    4.5,
-    8.5,
-    12.5,
-    18.5,
-    20,
-    BLOCKS + 0.2,
-)
+# These count blocks from the experiment's start in the default plan. `Plan.event_us` fits them to any other.
+LOAD_FROM, STEP, JOIN, CUT, HEAL, POWER_CUT, RESTART, END = -1.5, 1, 4.5, 8.5, 12.5, 18.5, 20, BLOCKS
+LOAD_TO = END + 0.2
 MISSING_AFTER_S = 120
 """On top of the cut, which must make no node missing."""
 WASHOUT_REQUESTS_PER_KEY = 30
@@ -55,12 +47,18 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     skew_s: float
     """Given to the nodes' own wall clocks, where the machines' cannot be stepped."""
     seed: int
+    blocks: int = BLOCKS
+    cut_blocks: float = HEAL - CUT
+    declared: bool = False
+    """The experiment says that clusters share nothing, and that the change settles within the washout."""
 
     def __post_init__(self) -> None:
         if not 2 <= len(self.machines) <= self.nodes or self.clusters < 2:
             raise InputError("A run needs 2 clusters, and from 2 machines up to one for each app node.")
         if self.nodes_per_process < 1 or self.block_us < SECOND_US:
             raise InputError("A process needs at least one node, and a block at least a second.")
+        if self.blocks % 2 or not 0 < self.cut_blocks < self.blocks:
+            raise InputError("A run needs an even number of blocks, and a cut that is shorter than the run.")
         split_address(self.observer)
         layout.cache_addresses(self.fleet)
 
@@ -72,22 +70,27 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     def at_us(self, blocks: float) -> int:
         return self.start_us + round(blocks * self.block_us)
 
+    def event_us(self, event: float) -> int:
+        """The events keep their proportions in the time outside the cut."""
+        stretch = (self.blocks - self.cut_blocks) / (END - HEAL + CUT)
+        return self.at_us(event * stretch if event < HEAL else self.blocks + (event - END) * stretch)
+
     @property
     def fleet(self) -> FleetSpec:
-        block_s = self.block_us / SECOND_US
+        block_s, from_us = self.block_us / SECOND_US, self.event_us(LOAD_FROM)
         spec = FleetSpec(
             clusters=self.clusters,
             nodes=self.nodes,
             rate=self.rate,
             seed=self.seed,
             machines=self.machines,
-            start_us=self.at_us(LOAD_FROM),
-            duration_s=(LOAD_TO - LOAD_FROM) * block_s,
+            start_us=from_us,
+            duration_s=(self.event_us(LOAD_TO) - from_us) / SECOND_US,
             autoscale_s=0,
             steady=True,
             clock_spread_s=self.skew_s,
             late_nodes=self.joiners,
-            late_after_s=(JOIN - LOAD_FROM) * block_s,
+            late_after_s=(self.event_us(JOIN) - from_us) / SECOND_US,
             late_apart=True,
             witness=True,
             flush_s=MISSING_AFTER_S,
@@ -124,14 +127,16 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             start_us=self.start_us,
             block_us=self.block_us,
             washout_us=self.block_us // 2,
-            blocks=BLOCKS,
+            blocks=self.blocks,
             seed=self.seed,
             primary="hit",
             metrics={"hit": Metric("higher"), "latency_ms": Metric("lower"), "error": Metric("lower")},
             control={"policy": CONTROL},
             treatment={"policy": TREATMENT},
             hold_us=0,
-            missing_after_us=self.at_us(HEAL) - self.at_us(CUT) + MISSING_AFTER_S * SECOND_US,
+            coin="matched" if self.declared else DEFAULT_COIN,
+            settles_within_us=self.block_us // 2 if self.declared else None,
+            missing_after_us=self.event_us(HEAL) - self.event_us(CUT) + MISSING_AFTER_S * SECOND_US,
         )
 
     @property
@@ -147,7 +152,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             RESTART: "YOU: start that server and its sampler again.",
             LOAD_TO: "The load ends. The machines replay their caches' keys, and the observer audits.",
         }
-        return [Event(self.at_us(blocks), what) for blocks, what in events.items()]
+        return [Event(self.event_us(event), what) for event, what in events.items()]
 
 
 def read(file: Path) -> Plan:

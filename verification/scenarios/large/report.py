@@ -13,7 +13,7 @@ from verification.scenarios import outside
 from verification.scenarios.findings import Finding, Outcome, none_of
 from verification.scenarios.large import timings
 from verification.scenarios.large.gathered import Gathered
-from verification.scenarios.large.plan import BLOCKS, Plan
+from verification.scenarios.large.plan import Plan
 from verification.scenarios.large.records import Observed
 
 
@@ -98,7 +98,7 @@ def _promises(plan: Plan, run: Gathered, observed: Observed) -> Iterator[Finding
         sample.cpu_s
         for samples in run.samples.values()
         for sample in samples
-        if plan.start_us <= sample.at_us <= plan.at_us(BLOCKS)
+        if plan.start_us <= sample.at_us <= plan.at_us(plan.blocks)
     )
     yield Finding("servers' CPU for a million measurements, faults included", 1e6 * cpu_s / sealed, "s")
     yield Finding("excluded, of all that was sealed", 100 * reasons.total() / sealed, "%")
@@ -107,7 +107,7 @@ def _promises(plan: Plan, run: Gathered, observed: Observed) -> Iterator[Finding
     stamped = [row for row in kept if row.status]
     yield Finding("  of those with a stamp", _excluded_percent(stamped), "%", at_most=0.1, timed=True)
     yield Finding("servers that left samples", len(run.samples), at_least=evidence.servers_answering)
-    yield Finding("seals", len(evidence.seals), at_least=plan.clusters * BLOCKS)
+    yield Finding("seals", len(evidence.seals), at_least=plan.clusters * plan.blocks)
     yield from outside.compare(record, evidence, allow_missing=False)
     yield from observed.audit or [
         none_of("audits that had not finished", ["Gather the observer's files again."])

@@ -12,7 +12,7 @@ from switchback.deploy.bundle import Bundle
 from switchback.fleet.spec import split_address
 from switchback.fleet.witness import wall_us
 from verification.scenarios.large import records, reference
-from verification.scenarios.large.plan import BLOCKS, Plan
+from verification.scenarios.large.plan import Plan
 
 EVERY_S = 1.0
 
@@ -25,7 +25,7 @@ def run(plan: Plan, folder: Path, out: Path) -> None:
     used_s: dict[psutil.Process, float] = {}
     since_s = time.time() - EVERY_S
     with (out / records.samples_file(plan.name, server.name)).open("ab", buffering=0) as output:
-        while wall_us() < plan.at_us(BLOCKS + 1):
+        while wall_us() < plan.at_us(plan.blocks + 1):
             launcher_pid, cpu_s, memory_bytes = None, 0.0, 0
             for process, role in processes.find([bundle])[bundle].items():
                 with contextlib.suppress(psutil.Error):

@@ -12,7 +12,7 @@ from switchback.api.blocks import SealedBlock
 from switchback.clock import SECOND_US
 from verification.scenarios.findings import BUSIEST, Finding
 from verification.scenarios.large.gathered import Gathered
-from verification.scenarios.large.plan import BLOCKS, Plan
+from verification.scenarios.large.plan import Plan
 from verification.scenarios.large.records import STALL_US, Flip, Machine
 
 _UNITS_US = {"ms": 1000, "s": SECOND_US}
@@ -127,10 +127,10 @@ def _delays(phase: str, seen: Sequence[tuple[SealedBlock, int]]) -> Iterator[Fin
 
 def servers(plan: Plan, run: Gathered) -> Iterator[Finding]:
     for name, samples in run.samples.items():
-        during = [each for each in samples if plan.start_us <= each.at_us <= plan.at_us(BLOCKS)]
+        during = [each for each in samples if plan.start_us <= each.at_us <= plan.at_us(plan.blocks)]
         cores = [after.cpu_s * SECOND_US / (after.at_us - before.at_us) for before, after in pairwise(during)]
         if cores:
-            mean = sum(each.cpu_s for each in during) * SECOND_US / (BLOCKS * plan.block_us)
+            mean = sum(each.cpu_s for each in during) * SECOND_US / (plan.blocks * plan.block_us)
             yield Finding(f"server {name}: CPU, mean", mean, "cores")
             yield Finding(f"server {name}: CPU, busiest second", max(cores), "cores")
             yield Finding(f"server {name}: memory, most", max(s.memory_bytes for s in during) / 2**20, "MiB")

@@ -6,7 +6,7 @@ from switchback.clock import Interval
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.stamp import Stamp, Status, stamp_for
 from verification.simulation.evidence import Evidence, Served
-from verification.simulation.rawlog import Stored
+from verification.simulation.rawlog import Stored, distrusts
 from verification.simulation.story import seconds
 
 _ANY_TIME = Interval(0, 1 << 53)
@@ -55,7 +55,7 @@ def _included_in_time(evidence: Evidence, stored: Stored) -> Iterator[str]:
                 served, stamp = evidence.requests[row.n], stamp_for(plan.experiment, row.stamps)
                 if (
                     stamp
-                    and (stamp.status, stamp.block, row.clock_in_doubt)
+                    and (stamp.status, stamp.block, distrusts(row, plan.experiment))
                     == (Status.CONFIRMED, plan.block, False)
                     and plan.start_us <= row.time_us < plan.end_us
                     and log.in_time(seal, row)

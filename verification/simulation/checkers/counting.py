@@ -9,9 +9,11 @@ from switchback.clock import SECOND_US
 from switchback.ledger.records import Open, Totalled
 from switchback.ledger.seal import Seal
 from switchback.schedule.plan import KEPT, SLICES, BlockPlan
+from switchback.schedule.versions import History
+from switchback.wire.rounding import TICK_US
 from switchback.wire.stamp import Status
 from verification.simulation.evidence import Client, Evidence
-from verification.simulation.rawlog import Log, Row, Stored, identity
+from verification.simulation.rawlog import Log, Row, Stored, distrusts, identity
 from verification.simulation.story import seconds
 
 _NO_JUMP_US = 250_000
@@ -59,26 +61,27 @@ def _doubts(evidence: Evidence, stored: Stored, log: Log) -> Iterator[str]:
         began_us, committed_us = evidence.requests[row.n].began_us, log.records[row.position].committed_us
         if committed_us - began_us > _DRIFT_SHOWS_US:
             continue
-        if (
-            row.clock_in_doubt
-            and not (client.clock_lied or client.rebooted or client.copied_away or client.lineage)
-            and not _is_vague(row, client, client.widest_us(began_us, committed_us) // 2, stored)
-        ):
-            yield f"measurement {row.n} of {client.name} is excluded for its clock, which was right"
-
-
-def _is_vague(row: Row, client: Client, error_us: int, stored: Stored) -> bool:
-    """Whether slow round trips left its node unable to tell that it finished inside a kept window."""
-    for history in stored.final.values():
-        for each in (version.experiment for version in history.versions):
-            into_us, until_us = (row.time_us - each.start_us) % each.block_us, each.block_us - each.guard_us
-            near = min(into_us - each.washout_us, until_us - 1 - into_us)
-            if (
-                client.cluster in each.weights
-                and error_us > min(100_000, each.guard_us + 20_000)
-                and 0 <= near < error_us
+        if client.clock_lied or client.rebooted or client.copied_away or client.lineage:
+            continue
+        for name in (stamp.experiment for stamp in row.stamps if stamp.status is Status.CONFIRMED):
+            if distrusts(row, name) and not _is_vague(
+                row, client, client.widest_us(began_us, committed_us) // 2, stored.final[name]
             ):
-                return True
+                yield f"measurement {row.n} of {client.name} is excluded for its clock, which was right"
+
+
+def _is_vague(row: Row, client: Client, error_us: int, history: History) -> bool:
+    """Whether slow round trips left its node unable to tell that it finished inside a kept window."""
+    for each in (version.experiment for version in history.versions):
+        into_us, until_us = (row.time_us - each.start_us) % each.block_us, each.block_us - each.guard_us
+        left_us = until_us - 1 - into_us  # A stored time may have been floored to its tick.
+        near = min(into_us - each.washout_us, left_us, max(0, left_us - TICK_US + 1))
+        if (
+            client.cluster in each.weights
+            and error_us > min(100_000, each.guard_us + 20_000)
+            and 0 <= near < error_us
+        ):
+            return True
     return False
 
 
@@ -125,7 +128,7 @@ def _recount(seal: Seal, rows: list[Row], log: Log) -> Iterator[str]:
     outlasting: defaultdict[int, list[float]] = defaultdict(list)
     for row in rows:
         stamp = next((stamp for stamp in row.stamps if stamp.experiment == plan.experiment), None)
-        is_confirmed = stamp and stamp.status is Status.CONFIRMED and not row.clock_in_doubt
+        is_confirmed = stamp and stamp.status is Status.CONFIRMED and not distrusts(row, plan.experiment)
         if stamp and stamp.block < plan.block and (is_confirmed or stamp.status is Status.MIXED):
             outlasting[stamp.arm].append(row.value)
         piece = bisect_right(edges_us, row.time_us) - 1
@@ -133,7 +136,7 @@ def _recount(seal: Seal, rows: list[Row], log: Log) -> Iterator[str]:
             excluded["no_stamp"][piece] += 1
         elif stamp.status is not Status.CONFIRMED:
             excluded[stamp.status.name.lower()][piece] += 1
-        elif row.clock_in_doubt:
+        elif distrusts(row, plan.experiment):
             excluded["clock"][piece] += 1
         elif stamp.block != plan.block:
             excluded["mixed"][piece] += 1

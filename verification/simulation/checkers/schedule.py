@@ -8,6 +8,7 @@ from functools import cache
 from itertools import pairwise
 
 from switchback.schedule.assignment import arms
+from switchback.schedule.implied import without_implied
 from switchback.wire.stamp import Status
 from verification.simulation.evidence import Evidence
 from verification.simulation.rawlog import Stored
@@ -62,7 +63,8 @@ def _histories(evidence: Evidence, stored: Stored) -> Iterator[str]:
             yield f"{request} made {len(made)} versions, and was {'refused' if refused else 'sent once'}"
         if change and change.changed:
             answer = change.version, change.first_block, experiment
-            if [(version.number, version.first_block, version.experiment) for version in made] != [answer]:
+            kept = [(each.number, each.first_block, without_implied(each.experiment)) for each in made]
+            if kept != [answer]:
                 yield f"{request} was answered {change}, which is not what is stored"
             if change.effective_us < evidence.fleet_time(asked_us).low_us:
                 yield f"{request} took effect before it was made"

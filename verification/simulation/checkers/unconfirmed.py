@@ -12,7 +12,7 @@ from switchback.spans import Span, Spans, minus, union
 from switchback.wire.rounding import TICK_US
 from switchback.wire.vouch import DriverReport
 from verification.simulation.evidence import Evidence
-from verification.simulation.rawlog import Log, Stored
+from verification.simulation.rawlog import Log, Stored, distrusts
 
 Lives = dict[str, list[tuple[int, int, DriverReport | None]]]
 """By stream: the position and time of each of its reports, and None where it ended."""
@@ -112,7 +112,7 @@ def _unvouched(
         else:
             record, arm = log.records[position].record, (plan.experiment, plan.version, plan.arm)
             assert isinstance(record, Deliver)
-            vouches = () if record.clock_in_doubt else report.vouches
+            vouches = () if distrusts(record, plan.experiment) else report.vouches
             sure = union((v.from_us, v.to_us) for v in vouches if (v.experiment, v.version, v.arm) == arm)
             from_us, is_first = report.from_us if until_us is None or is_first else until_us, False
             until_us = min(report.to_us, at_us, record.watermark_at_most_us or at_us)

@@ -68,6 +68,7 @@ class _Moment:
         self.grant_state = grant_state
         self.stamps: tuple[Stamp, ...] = tuple(each.stamp for each in decisions.values() if each.stamp)
         self.settings: dict[str, Settings] = {name: each.choice.settings for name, each in decisions.items()}
+        self._arms = {name: each.choice.name for name, each in decisions.items()}
 
     def keys(self) -> list[str]:
         return [key for name, own in self.settings.items() for key in (name, *(f"{name}.{s}" for s in own))]
@@ -83,7 +84,7 @@ class _Moment:
         ]
 
     def answer(self, key: str, signed: str) -> Flag | None:
-        if (flag := find_flag(key, self.stamps, self.settings.get)) is None:
+        if (flag := find_flag(key, self.stamps, self.settings.get, self._arms.__getitem__)) is None:
             return None
         return Flag(key, flag.value, flag.variant, flag.reason, flag.metadata | {"stamp": signed})
 

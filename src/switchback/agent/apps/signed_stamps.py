@@ -2,8 +2,7 @@
 
 The text holds the stamps and the time at which they were handed out, under a keyed hash. One that was cut
 short, edited, made up or issued for another cluster therefore confirms nothing. The key comes with the grant,
-and is the same for all the cluster's agents, so a call may be retried to any of them. Servers of 0.4.0 give
-none, and the key is then made of the agent's token.
+and is the same for all the cluster's agents, so a call may be retried to any of them.
 
 So the text also tells the agent that records a request what the one that evaluated it knew.
 """
@@ -19,7 +18,7 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import astuple
 
-from switchback.wire.stamp import Stamp
+from switchback.wire.stamp import Arm, Stamp, Status
 
 _FORMAT = b"\1"
 _TAG_BYTES = 12
@@ -40,6 +39,8 @@ class _Carried(Stamp, frozen=True):
 
     is_asked: bool = False
     watched: int = 0
+    candidate: tuple[Arm, Status] | None = None
+    """The true ones, for an arm that an agent of 0.7.0 or earlier does not know. That reads it as mixed."""
 
 
 _decoder = msgspec.msgpack.Decoder(tuple[_Carried, ...])
@@ -49,27 +50,22 @@ def client_number(name: str) -> int:
     return crc32(name.encode()) or 1
 
 
-def signing_key(cluster: str, node_token: str) -> bytes:
-    return blake3(f"{cluster} {node_token}".encode(), derive_key_context="switchback signed stamps").digest()
-
-
 class Signer:
-    def __init__(self, key: bytes) -> None:
-        """`key` is for use until a grant has one."""
-        self._own_key, self._secret = key, b""
-        self._keys = [key]
+    def __init__(self, secret: bytes = b"") -> None:
+        """It signs and confirms nothing until it has a secret."""
+        self._secret = b""
+        self._keys: list[bytes] = []
         """The first signs."""
+        self.follow(secret)
 
     def follow(self, secret: bytes) -> None:
         """Given the latest grant's. Stamps that are under the one before stay good."""
-        if secret and secret != self._secret:
+        if secret != self._secret:
             key = blake3(secret, derive_key_context="switchback signed stamps, granted").digest()
-            self._secret, self._keys = secret, [key, self._keys[0], self._own_key]
+            self._secret, self._keys = secret, [key, *self._keys[:1]]
 
     def sign(self, signed: SignedStamps) -> str:
-        carried = [
-            (*astuple(each), each.experiment in signed.asked, signed.watched) for each in signed.stamps
-        ]
+        carried = [_carried(each, each.experiment in signed.asked, signed.watched) for each in signed.stamps]
         body = _FORMAT + signed.issued_us.to_bytes(_TIME_BYTES) + msgspec.msgpack.encode(carried)
         return base64.urlsafe_b64encode(body + _tag(body, self._keys[0])).decode()
 
@@ -86,11 +82,19 @@ class Signer:
         return SignedStamps(stamps, int.from_bytes(body[1 : 1 + _TIME_BYTES]), asked, watched)
 
 
+def _carried(stamp: Stamp, is_asked: bool, watched: int) -> _Carried:
+    name, version, block, arm, status = astuple(stamp)
+    if arm > Arm.TREATMENT:
+        return _Carried(name, version, block, Arm.CONTROL, Status.MIXED, is_asked, watched, (arm, status))
+    return _Carried(name, version, block, arm, status, is_asked, watched)
+
+
 @lru_cache(maxsize=256)
 def _read(data: bytes) -> tuple[tuple[Stamp, ...], frozenset[str], int]:
     carried = _decoder.decode(data)
     stamps = tuple(
-        Stamp(each.experiment, each.version, each.block, each.arm, each.status) for each in carried
+        Stamp(each.experiment, each.version, each.block, *(each.candidate or (each.arm, each.status)))
+        for each in carried
     )
     asked = frozenset(each.experiment for each in carried if each.is_asked)
     return stamps, asked, carried[0].watched if carried else 0

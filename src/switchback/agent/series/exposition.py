@@ -272,7 +272,7 @@ def _assemble(samples: _Samples, page: Page) -> None:
     points = {series: Point(value) for series, value in samples.parts[""].items()}
     for series in dict.fromkeys((*samples.buckets, *(each for each in counts if each in sums))):
         try:
-            buckets = _buckets(samples.buckets.get(series, {}), counts.pop(series, None))
+            buckets = counts_by_bucket(samples.buckets.get(series, {}), counts.pop(series, None))
             points[series] = Point(sums.pop(series, math.nan), buckets)
         except (ValueError, OverflowError, TypeError):
             page.refused[series] = "has buckets or a count that are not cumulative counts"
@@ -293,7 +293,7 @@ def _assemble(samples: _Samples, page: Page) -> None:
     page.points = [each for each in points.items() if each[0] not in page.refused]
 
 
-def _buckets(given: dict[Any, float], count: float | None) -> dict[Bucket, int]:
+def counts_by_bucket(given: dict[Any, float], count: float | None) -> dict[Bucket, int]:
     if isinstance(next(iter(given), None), tuple):
         buckets = {(low, high): int(each) for (low, high), each in given.items() if each}
         if not all(0 < each < _MOST and low <= high for (low, high), each in buckets.items()):

@@ -179,7 +179,7 @@ class Increases:
             self._change(reading, restarted=change == "restarted")
         has_turned = any(tracks[key].falls > 1 for key in self._fallen)
         down = self._servers.see(reading)
-        if page.refused or down or has_turned or len(self._forgotten) >= MAX_SERIES:
+        if page.refused or down or page.may_be_cut or has_turned or len(self._forgotten) >= MAX_SERIES:
             self._unclear_in = self._round
         present, starts_us = set[Series](), starts_of(page)
         down = self.down = down.without_servers_of(self._moved(page, rules))

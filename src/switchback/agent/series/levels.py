@@ -7,7 +7,7 @@ it is read, and the values of one tick add up to the cluster's.
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 from typing import NamedTuple
@@ -19,6 +19,7 @@ from switchback.agent.series.points import MAX_SERIES, Page, Reading, Series, id
 from switchback.agent.series.rules import OVERFLOWED, Rules
 from switchback.agent.series.servers import Down
 from switchback.clock import SECOND_US
+from switchback.spans import Span
 from switchback.wire.series import SeriesRule
 
 STALE_US = 300 * SECOND_US
@@ -39,6 +40,16 @@ Period = tuple[tuple[int, ...], tuple[bool, ...]]
 """For each experiment, the block, and whether it is in its washout."""
 
 
+class GaugePeriod(NamedTuple):
+    blocks: tuple[int, ...]
+    in_washout: tuple[bool, ...]
+    guarded: frozenset[str]
+    """The experiments that are in their guard window, where the next arm may already be serving."""
+
+    def may_fill(self, tick: "GaugePeriod") -> bool:
+        return self.blocks == tick.blocks and self.guarded <= tick.guarded
+
+
 class Level(NamedTuple):
     rule: SeriesRule
     time_us: int
@@ -47,6 +58,25 @@ class Level(NamedTuple):
     """All its samples were taken in the blocks that it lies in."""
     reach_us: int
     """None of them was taken further from it than this."""
+
+
+def nearer(time_us: int, taken: Sequence[Span], period_at: Callable[[int], GaugePeriod]) -> tuple[int, bool]:
+    """Which sample gives a tick its value, and whether it was taken under the tick's own arms.
+
+    It is the nearer of those on either side, unless only the other is under the same stamp.
+    """
+    period = period_at(time_us)
+    other_block, _, _, index = min(
+        (
+            not (first.may_fill(period) and last.may_fill(period)),
+            first != period or last != period,
+            abs(low_us - time_us),
+            at,
+        )
+        for at, (low_us, high_us) in enumerate(taken)
+        for first, last in [(period_at(low_us), period_at(high_us))]
+    )
+    return index, not other_block
 
 
 @dataclass
@@ -190,7 +220,7 @@ class Levels:
         self,
         from_us: int,
         rules_at: Callable[[int], Rules],
-        period_at: Callable[[int], Period],
+        period_at: Callable[[int], GaugePeriod],
         ticks: set[int],
     ) -> list[Level]:
         """`ticks` are the lengths that any rule has. None before `from_us` is given."""
@@ -211,12 +241,8 @@ class Levels:
                 del self._samples[key]
         return levels
 
-    def _at(self, time_us: int, rules: Rules, period_at: Callable[[int], Period]) -> Iterator[Level]:
-        values, unsound, period = (
-            defaultdict[tuple[SeriesRule, str], list[float]](list),
-            set[SeriesRule](),
-            period_at(time_us),
-        )
+    def _at(self, time_us: int, rules: Rules, period_at: Callable[[int], GaugePeriod]) -> Iterator[Level]:
+        values, unsound = defaultdict[tuple[SeriesRule, Hashable], list[float]](list), set[SeriesRule]()
         reaches_us = defaultdict[SeriesRule, int](int)
         for samples in self._samples.values():
             times_us = samples.times_us
@@ -226,24 +252,17 @@ class Levels:
             before_us = times_us[after - 1]
             if times_us[after] - before_us > samples.longest_us or before_us in samples.ends_us:
                 continue
-            # The nearer of the samples on either side, unless only the other is under the same stamp.
-            other_block, _, _, index = min(
-                (
-                    any(its[0] != period[0] for its in ends),
-                    any(its != period for its in ends),
-                    abs(times_us[at] - time_us),
-                    at,
-                )
-                for at in (after - 1, after)
-                for ends in [(period_at(times_us[at]), period_at(samples.values[at][1]))]
-            )
+            spans = [(times_us[at], samples.values[at][1]) for at in (after - 1, after)]
+            side, is_sound = nearer(time_us, spans, period_at)
+            index = after - 1 + side
             value, latest_us = samples.values[index]
             taken_us = before_us if times_us[index] in samples.ends_us else times_us[index]
             for use in rules.gauge_uses(samples.series):
                 if time_us % use.rule.tick_us == 0:
-                    values[use.rule, samples.process].append(value * use.factor if use.is_sure else math.nan)
+                    key = use.rule, rules.measured_as(use.rule, samples.series, samples.process)
+                    values[key].append(value * use.factor if use.is_sure else math.nan)
                     reaches_us[use.rule] = max(reaches_us[use.rule], time_us - taken_us, latest_us - time_us)
-                    unsound |= {use.rule} if other_block else set()
+                    unsound |= set() if is_sound else {use.rule}
         for (rule, _), each in values.items():
             total = sum(each) * rule.scale
             total = total if math.isfinite(total) else math.nan

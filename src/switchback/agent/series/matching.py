@@ -14,7 +14,7 @@ from itertools import islice
 from typing import Literal, NamedTuple
 
 from switchback.agent.series.peers import Peers
-from switchback.agent.series.points import NO_BUCKETS, Page, Point, Series
+from switchback.agent.series.points import NO_BUCKETS, Page, Point, Series, target_of
 from switchback.agent.series.rules import Rules, Term
 from switchback.schedule.selectors import Matcher, matches
 from switchback.wire.series import SeriesRule
@@ -105,6 +105,8 @@ class Matching:
             if new.grade is Grade.MATCHED and not (term.rule.per or term.rule.tick_us):
                 used = (point for series, point in family if _is_used(term, series, rules))
                 self._shapes[term] = _wrong_shape(term, islice(used, _LISTED))
+            if term.rule.is_mean and term.rule in rules.sums:
+                self._shapes[term] = _several_series(term, family, rules)
 
     def units(self) -> dict[str, str]:
         """Of the metrics whose unit no file fixes. Only the servers can compare them between agents."""
@@ -144,7 +146,7 @@ class Matching:
                 return Finding("blind", f"{best.text}. Both sides of a ratio must come from one source")
             return Finding("absent", best.text)
         if shape := max(self._shapes.get(term, "") for term in terms):
-            return Finding("blind", shape)
+            return Finding("blind", shape, "invalid" if rule.is_mean else "none")
         if (best := max(tops or counts)).grade is Grade.WRONG:
             return Finding("blind", best.text, "invalid")
         for term in (term for term, each in terms.items() if each.grade >= Grade.ZERO):
@@ -252,6 +254,16 @@ def _accepts_a_number(matcher: Matcher) -> bool:
 
 def _shown(label: str, labels: dict[str, str]) -> str:
     return f"other values of {label}" if label in labels else f"no {label}"
+
+
+def _several_series(term: Term, family: list[tuple[Series, Point]], rules: Rules) -> str:
+    used = {series.labels: target_of(series) for series, _ in family if _is_used(term, series, rules)}
+    if len(used) == len({*used.values()}):
+        return ""
+    return (
+        f"{term.selector} has several series in one source, so nothing says which to add before the mean. "
+        'Choose one by its labels, or write gauge = "sum"'
+    )
 
 
 def _wrong_shape(term: Term, points: Iterable[Point]) -> str:

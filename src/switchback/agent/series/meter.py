@@ -3,98 +3,50 @@
 A fault in a series touches only the metrics that are made of it.
 """
 
-import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
-from dataclasses import dataclass, field
-from operator import sub
-from typing import NamedTuple
 
 from switchback.agent.series.counters import begins_at_zero, counting
 from switchback.agent.series.increases import Increases
 from switchback.agent.series.intervals import Doubt, Increase, Interval
 from switchback.agent.series.levels import Level, Levels
 from switchback.agent.series.lives import Starts
-from switchback.agent.series.matching import Finding, Matching
 from switchback.agent.series.namesakes import Namesakes
 from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import Reading
-from switchback.agent.series.rows import (
-    MAX_ROWS,
-    Columns,
-    Table,
-    counts_of,
-    fill,
-    level_rows,
-    row_count,
-    to_rows,
-)
+from switchback.agent.series.row_maker import UNREAD, RowMaker, Settled
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.shown import Shown
 from switchback.agent.series.spikes import Spikes
 from switchback.agent.series.stamps import Stamps
-from switchback.agent.series.writers import SEVERAL, Writers
-from switchback.clock import SECOND_US
+from switchback.agent.series.writers import REPEATED, SEVERAL, Writers
 from switchback.spans import Span, union
-from switchback.wire.batch import Rows
-from switchback.wire.limits import MAX_LABEL_CHARACTERS
-from switchback.wire.series import MAX_PROBLEM_CHARACTERS, MAX_UNCERTAIN, SourceProblem, Uncertain
-from switchback.wire.stamp import Stamp, Status
+from switchback.wire.series import Uncertain
 
-TOLD_FOR_US = 300 * SECOND_US
-"""How long `status` gives the cause of a doubt."""
 SLIGHT = 0.1
 """A ratio of what is known stands, if no more than this share of its measurements can be unknown."""
 SHARED = "Several processes answer by turns. Give each its own address"
-UNREAD = "The source was not read for a while"
-_STALL_US = 3 * SECOND_US
 _MATCHED_EVERY = 16
 
 
-class Part(NamedTuple):
-    rows: list[Rows]
-    time_us: int
-    interval_us: int
-    """How long before that time a confirmed measurement of these may have finished."""
-    ticks: tuple[int, int, int] | None = None
-    """As in `SourceReport`."""
-
-
-@dataclass
-class Settled:
-    watermark_us: int
-    parts: list[Part] = field(default_factory=list)
-    unread: list[Span] = field(default_factory=list)
-    uncertain: list[Uncertain] = field(default_factory=list)
-
-
-class Meter:
+class Meter(RowMaker):
     def __init__(self, uncounted_from_us: int, listed_us: int, opened_us: int, peers: Peers) -> None:
         """Its stream began at `opened_us`. The other two times are those of `Increases`."""
+        super().__init__(peers)
         self._opened_us = opened_us
         self.increases = Increases(uncounted_from_us, listed_us, peers)
         self.is_settled = True
         self.complete_us = 0
         """Nothing that is still expected can be timed before this."""
-        self.units: tuple[tuple[str, str], ...] = ()
-        self.lacks: tuple[tuple[str, int], ...] = ()
-        """Both as in `SourceState`."""
-        self._levels, self._columns, self._matching = Levels(), Columns(), Matching(peers)
+        self._levels = Levels()
         self._starts, self._namesakes, self.shown = Starts(), Namesakes(), Shown()
         self._namesake_doubts: list[Doubt] = []
-        self._findings: dict[str, Finding] = {}
         self._matched: set[tuple[object, ...]] = set()
-        self._causes: dict[str, tuple[str, int]] = {}
-        """By metric, the latest, with its time."""
         self._spikes, self._writers, self._ahead = Spikes(self.increases), Writers(peers), Interval([], set())
-        self._last_stamps: tuple[Stamp, ...] = ()
-        self._last_span = 0, 0
-        """Of the latest increases to have gone into rows."""
-        self._readings = self._longest_us = self._now_us = 0
+        self._readings = self._longest_us = 0
         self._silence: tuple[int, int] | None = None
         """Since when it has not answered, and from when an answer is too late for that to go unnamed."""
         self._unread: list[Span] = []
-        self._unsettled = self._first_read_us = 0
+        self._unsettled = 0
         self._first_export_us: int | None = None
         """Until the next has shown for how long its process had lived. Then 0."""
 
@@ -171,17 +123,6 @@ class Meter:
         since_us = self.increases.read_us or at_us
         self._silence = self._silence or (since_us, since_us + patience_us)
 
-    def problems(self) -> Iterator[SourceProblem]:
-        for metric, (kind, text, _) in sorted(self._findings.items()):
-            yield SourceProblem(kind, text[:MAX_PROBLEM_CHARACTERS], metric)
-        for metric, (text, at_us) in sorted(self._causes.items()):
-            if self._now_us - at_us < TOLD_FOR_US:
-                yield SourceProblem("uncertain", text[:MAX_PROBLEM_CHARACTERS], metric)
-
-    def doubt_all(self, span: Span, why: str, stamps: Stamps) -> list[Uncertain]:
-        metrics = {rule.metric for at_us in span for rule in stamps.rules_at(at_us).rules}
-        return [self._doubt(metric, span, why) for metric in sorted(metrics)]
-
     def doubt_gauges(self, span: Span, stamps: Stamps, why: str = UNREAD) -> list[Uncertain]:
         """For a time in which the source lived, and gave no gauge, and so no `up`."""
         rules = {rule for at_us in span for rule in stamps.rules_at(at_us).rules if rule.tick_us}
@@ -196,9 +137,9 @@ class Meter:
         if lapsed := self.shown.settle():
             self._matching.lapse(lapsed)
             self._matched.clear()
-        self.is_settled, self._findings = True, self._matching.findings()
-        units, self.lacks = self._matching.units().items(), tuple(sorted(self._matching.lacks().items()))
-        self.units = tuple(sorted((metric, unit[:MAX_LABEL_CHARACTERS]) for metric, unit in units))
+        self._usual_us = self.increases.usual_us
+        self._review_names()
+        self.is_settled = True
         if (from_us := self._writers.several.from_us) is not None:
             span = max(from_us, self.increases.uncounted_from_us), self._now_us
             settled.uncertain += self.doubt_gauges(span, stamps, SEVERAL)
@@ -207,6 +148,9 @@ class Meter:
             span = max(from_us, self.increases.uncounted_from_us), self._now_us
             settled.uncertain += self.doubt_all(span, SEVERAL, stamps)
             increases, doubts = [], [each._replace(why="", died=False) for each in doubts]
+        if (from_us := self._writers.repeated_from_us) is not None:
+            span = max(from_us, self.increases.uncounted_from_us), self._now_us
+            settled.uncertain += self.doubt_all(span, REPEATED, stamps)
         self._writers.note_named(self._now_us)
         doubts, self._namesake_doubts = doubts + self._namesake_doubts, []
         new = Interval(increases, self._name(doubts, increases, read_us, stamps, settled))
@@ -221,7 +165,9 @@ class Meter:
             self._drop_waiting(settled)
         self._causes |= {metric: (why, self._now_us) for metric, why in self._columns.problems.items()}
         self._columns.problems.clear()
-        self._settle_gauges(stamps, earliest_us, read_us, settled)
+        kept = (each for interval in (*earlier, latest) for each in interval.increases)
+        counts = self._spread.take(kept, stamps, earliest_us, self.increases.usual_us)
+        self._settle_gauges(stamps, earliest_us, read_us, counts, settled)
         self._name_gauges_before_first_export(stamps, read_us, settled)
         self.complete_us = min(complete_us, self._levels.complete_us)
         awaited_us = [] if final else self.increases.lives.awaited_from_us(self._now_us)
@@ -238,45 +184,6 @@ class Meter:
             (ahead if is_ahead and not final else ready).append(each)
         self._ahead = Interval(ahead, interval.invalid if ahead else set())
         return Interval(ready, invalid | interval.invalid)
-
-    def _make_rows(self, interval: Interval, stamps: Stamps, earliest_us: int, settled: Settled) -> None:
-        for its_stamps, time_us, its in self._by_stamps(interval.increases, stamps, earliest_us):
-            confirmed = {stamp for stamp in its_stamps if stamp.status is Status.CONFIRMED}
-            has_moved_on = stamps.period_at(time_us) != stamps.period_at(self._last_span[1])
-            if confirmed and (has_moved_on or not confirmed.issubset(self._last_stamps)):
-                self._drop_waiting(settled)
-            span, rules = (min(each.from_us for each in its), time_us), stamps.rules_at(time_us)
-            self._last_stamps, self._last_span = its_stamps, span
-            table = self._columns.take(((each.series, each.point) for each in its), rules)
-            settled.uncertain += (self._doubt(each, span, why) for each, why in self._columns.invalid.items())
-            self._mark(table, rules, interval.invalid)
-            self._limit(table, rules, span, settled)
-            if not confirmed and self._is_out_of_place(span, stamps):
-                metrics = {use.rule.metric for each in its for use in rules.uses(each.series)}
-                settled.uncertain += (self._doubt(metric, span, UNREAD) for metric in sorted(metrics))
-            if rows := to_rows(table, its_stamps, time_us):
-                settled.parts.append(Part(rows, time_us, max(time_us - span[0], 0) * bool(confirmed)))
-        # The measurements that these totals belong to are in doubt, so later ones must not get them.
-        dropped = self._columns.drop_waiting(interval.invalid)
-        settled.uncertain += (self._doubt(each, self._last_span, "") for each in sorted(dropped))
-
-    def _is_out_of_place(self, span: Span, stamps: Stamps) -> bool:
-        """Its rows are excluded in its last block. After a missed reading, earlier blocks must say so too."""
-        first, last = (stamps.blocks_at(at_us) for at_us in span)
-        crossed, took_us = max(map(sub, last, first), default=0), span[1] - span[0]
-        has_stalled = crossed > 1 and took_us > _STALL_US and span[0] >= self._first_read_us
-        return has_stalled or (crossed > 0 and took_us > self.increases.usual_us)
-
-    def _drop_waiting(self, settled: Settled) -> None:
-        why = "One side of the ratio grew, and the other did not within the same washout or kept window"
-        settled.uncertain += (
-            self._doubt(each, self._last_span, why) for each in self._columns.drop_waiting()
-        )
-
-    def _doubt(self, metric: str, span: Span, why: str, most: float = math.inf) -> Uncertain:
-        if why:
-            self._causes[metric] = why, self._now_us
-        return Uncertain(metric, *span, math.ceil(most) if 0 < most < MAX_UNCERTAIN else None)
 
     def _name(
         self,
@@ -307,42 +214,6 @@ class Meter:
             known.update({use.rule.metric: int(each.point.count) for use in counted if use.is_per})
         return {metric for metric, most in unknown.items() if most > SLIGHT * known[metric]}
 
-    def _by_stamps(
-        self, increases: list[Increase], stamps: Stamps, earliest_us: int
-    ) -> list[tuple[tuple[Stamp, ...], int, list[Increase]]]:
-        """Each increase is stamped by its own times. Those that are stamped alike share rows."""
-        by_span: dict[Span, list[Increase]] = defaultdict(list)
-        for each in increases:
-            by_span[each.from_us, each.to_us].append(each)
-        groups: dict[object, tuple[tuple[Stamp, ...], int, list[Increase]]] = {}
-        for (from_us, to_us), its in by_span.items():
-            to_us = max(to_us, earliest_us)
-            sound = to_us - from_us <= self.increases.usual_us
-            its_stamps, time_us = stamps.stamped((from_us, to_us), earliest_us, sound)
-            key = its_stamps, stamps.period_at(time_us)
-            _, latest_us, members = groups.get(key, ((), 0, []))
-            members += its
-            groups[key] = its_stamps, max(latest_us, time_us), members
-        return sorted(groups.values(), key=lambda group: group[1])
-
-    def _mark(self, table: Table, rules: Rules, invalid: set[str]) -> None:
-        for rule in rules.rules:
-            effect = finding.effect if (finding := self._findings.get(rule.metric)) else "none"
-            if effect == "invalid" or (rule.per and rule.metric in invalid):
-                fill(table, rule.metric, rule.metric, math.nan)
-            elif effect == "unmatched" and rule.unmatched:
-                fill(table, rule.metric, rule.unmatched, 1.0)
-
-    def _limit(self, table: Table, rules: Rules, span: Span, settled: Settled) -> None:
-        while row_count(table) > MAX_ROWS:
-            counts = counts_of(table)
-            rule = max(rules.rules, key=lambda each: counts[each.metric])
-            for columns in table.values():
-                for name in rule.metric, rule.unmatched, *(rule.edges or ()):
-                    columns.pop(name, None)
-            why = f"It counts over {MAX_ROWS:,} measurements between two readings, which is the limit"
-            settled.uncertain.append(self._doubt(rule.metric, span, why))
-
     def _name_gauges_before_first_export(self, stamps: Stamps, read_us: int | None, settled: Settled) -> None:
         """An SDK first exports when its process has already lived for an interval."""
         first_us, next_us = self._first_export_us, self.increases.read_us or 0
@@ -351,26 +222,12 @@ class Meter:
             if (from_us := max(first_us - lived_us, self.increases.uncounted_from_us)) < first_us:
                 settled.uncertain += self.doubt_gauges((from_us, first_us), stamps, why="")
 
-    def _settle_gauges(self, stamps: Stamps, earliest_us: int, read_us: int | None, settled: Settled) -> None:
-        by_stamps: dict[tuple[str, tuple[Stamp, ...]], list[Level]] = defaultdict(list)
-        levels = self._levels.settle(earliest_us, stamps.rules_at, stamps.period_at, stamps.ticks_us)
-        is_shared = self.increases.is_shared
-        for each in () if is_shared or self._writers.several.from_us is not None else levels:
-            if (finding := self._findings.get(each.rule.metric)) and finding.effect == "invalid":
-                each = each._replace(value=math.nan)
-            by_stamps[
-                each.rule.metric, stamps.stamped((each.time_us, each.time_us), 0, each.sound)[0]
-            ].append(each)
-        rows = [
-            level_rows(*key, [each.time_us for each in its], [each.value for each in its])
-            for key, its in by_stamps.items()
-        ]
-        if rows:
-            last = settled.parts.pop() if settled.parts else Part([], 0, 0)
-            sound = [each for each in levels if each.sound]
-            reach_us = max((each.reach_us for each in sound), default=0)
-            ticks = (sound[0].time_us, sound[-1].time_us, reach_us) if sound else None
-            settled.parts.append(last._replace(rows=last.rows + rows, ticks=ticks))
+    def _settle_gauges(
+        self, stamps: Stamps, earliest_us: int, read_us: int | None, counts: list[Level], settled: Settled
+    ) -> None:
+        levels = self._levels.settle(earliest_us, stamps.rules_at, stamps.gauge_period_at, stamps.ticks_us)
+        if not (is_shared := self.increases.is_shared) and self._writers.several.from_us is None:
+            self._add_levels(levels + counts, stamps, settled)
         for series, from_us, to_us, why, _, died, _ in self._levels.doubts():
             its_rules = stamps.rules_at(from_us), stamps.rules_at(to_us)
             named = {use.rule for each in its_rules for use in each.gauge_uses(series)}

@@ -2,6 +2,7 @@
 
 from collections import OrderedDict, defaultdict
 from functools import lru_cache
+from typing import NamedTuple
 
 from switchback.agent.series.points import MAX_SERIES, Labels, Point, Reading, Series, identity_of
 from switchback.agent.series.rules import Term
@@ -11,6 +12,21 @@ INHERITED = (
     "began in another process, as before a fork, so its first value is not counted. Set up its metrics in "
     "each worker, after the fork"
 )
+_OF_A_PROCESS = "process_pid", "container_id", "k8s_pod_name", "k8s_pod_uid"
+"""No Collector gives one process two values of these."""
+
+
+class _Holder(NamedTuple):
+    source: object
+    resource: Labels
+
+    def may_repeat(self, other: "_Holder", point: Point) -> bool:
+        """Both have this point's times. Processes that say they are two share a millisecond by chance."""
+        if other.source is self.source:
+            return False
+        own, its = dict(self.resource), dict(other.resource)
+        are_two = any(own[key] != its[key] for key in _OF_A_PROCESS if key in own and key in its)
+        return not (are_two and (point.start_us or point.end_us) % 1000 == 0)
 
 
 class Peers:
@@ -19,10 +35,10 @@ class Peers:
         """The sources that have shown that each could match. See `Matching.forget`."""
         self.meanings: dict[tuple[SeriesRule, str], set[str]] = defaultdict(set)
         """The kinds and units that each of a rule's names has stood for."""
-        self._starts: OrderedDict[int, object] = OrderedDict()
-        self._points: OrderedDict[int, object] = OrderedDict()
+        self._starts: OrderedDict[int, _Holder] = OrderedDict()
+        self._points: OrderedDict[int, _Holder] = OrderedDict()
         """Each with the first source to have had it."""
-        self._latest: OrderedDict[int, object] = OrderedDict()
+        self._latest: OrderedDict[int, _Holder] = OrderedDict()
         """The last source to have had each series with its start."""
 
     def keep_only(self, rules: frozenset[SeriesRule]) -> None:
@@ -36,31 +52,49 @@ class Peers:
 
     def is_inherited(self, source: object, series: Series, point: Point, reading: Reading) -> bool:
         """Another source has had this series with this start, as a parent has before its children."""
-        if _sdk_of(series.shared) is None or (_is_coarse(point) and not reading.whole) or not point.start_us:
+        is_known_apart = not reading.whole and bool(reading.line or not reading.page.is_anonymous)
+        if _sdk_of(series.shared) is None or (_is_coarse(point) and is_known_apart) or not point.start_us:
             return False
         process_us = reading.page.started_us if _is_coarse(point) else 0
-        return _first(self._starts, (identity_of(series), point.start_ns, process_us), source) is not source
+        own = _Holder(source, series.shared)
+        return own.may_repeat(
+            _first(self._starts, (identity_of(series), point.start_ns, process_us), own), point
+        )
 
-    def is_copy(self, source: object, series: Series, point: Point) -> bool:
-        """Another source has had this very point from an SDK, as when two Collectors pass it on."""
-        if not _sdk_of(series.shared) or (_is_coarse(point) and not (point.start_us and point)):
-            return False
-        key = identity_of(series), point.start_ns, point.end_us, point.count
-        return _first(self._points, key, source) is not source
+    def copies(self, source: object, points: list[tuple[Series, Point]]) -> list[Point]:
+        """Those that another source has had from an SDK, as when two Collectors pass them on."""
+        found = [point for series, point in points if self._is_copy(source, series, point)]
+        if len(found) == len(points):
+            return found
+        return [point for point in found if not _is_coarse(point) or (point.start_us and point)]
 
     def takes_over(self, source: object, series: Series, point: Point) -> bool:
         """Another source was the last to have this series with this start, as behind a load balancer."""
-        if not _sdk_of(series.shared) or point.delta or point.start_us % 1000 == 0:
+        if not _sdk_of(series.shared) or point.delta or not point.start_us:
             return False
-        key = identity_of(series), point.start_ns
-        last, self._latest[hash(key)] = _first(self._latest, key, source), source
-        return last is not source
+        key, own = (identity_of(series), point.start_ns), _Holder(source, series.shared)
+        last, self._latest[hash(key)] = _first(self._latest, key, own), own
+        return own.may_repeat(last, point)
+
+    def _is_copy(self, source: object, series: Series, point: Point) -> bool:
+        if not _sdk_of(series.shared):
+            return False
+        key, own = (
+            (identity_of(series), point.start_ns, point.end_us, point.count),
+            _Holder(source, series.shared),
+        )
+        return own.may_repeat(_first(self._points, key, own), point)
 
 
-def _first(kept: OrderedDict[int, object], key: tuple[object, ...], source: object) -> object:
+def _first(kept: OrderedDict[int, _Holder], key: tuple[object, ...], own: _Holder) -> _Holder:
     if len(kept) > 2 * MAX_SERIES:
         kept.popitem(last=False)
-    return kept.setdefault(hash(key), source)
+    return kept.setdefault(hash(key), own)
+
+
+def is_rounded(series: Series, point: Point) -> bool:
+    """An SDK timed it in whole milliseconds."""
+    return _is_coarse(point) and bool(_sdk_of(series.shared))
 
 
 def _is_coarse(point: Point) -> bool:

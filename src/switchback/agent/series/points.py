@@ -171,7 +171,7 @@ class Page:
     is_anonymous: bool = False
     """It does not say which process it is of: by a start time or a run id, or by an OTLP instance id."""
     may_be_cut: bool = False
-    """Neither its format nor its answer says where it ends, so a gauge that it lacks may still exist."""
+    """Neither its format nor its answer says where it ends, so a series that it lacks may still exist."""
     unwanted: list[tuple[Series, Point]] = field(default_factory=list)
     """The times of a few counters that no rule reads, which may show that several processes export."""
 

@@ -1,10 +1,11 @@
 """Which series each metric reads. No I/O."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Hashable, Iterator, Mapping
 from functools import lru_cache
+from itertools import pairwise
 from typing import NamedTuple
 
-from switchback.agent.series.points import MAX_SERIES, Labels, Page, Series
+from switchback.agent.series.points import MAX_SERIES, Labels, Page, Series, target_of
 from switchback.agent.series.units import conversion, is_named_in
 from switchback.errors import InputError
 from switchback.schedule.selectors import Selector, matches, parse_selectors, plain_name
@@ -72,6 +73,8 @@ class Rules:
         """Wanted only for their count or sum. A counter with such a name is another metric."""
         self.gauges = frozenset(selector.name for rule, _, selector in self.terms if rule.tick_us)
         self.names = self.counters | self.gauges
+        self.sums = frozenset(a.rule for a, b in pairwise(self.terms) if a.rule == b.rule and a.rule.tick_us)
+        """The gauges that add several selectors."""
         named = {matcher.label for term in self.terms for matcher in term.selector.matchers}
         named |= {plain_name(label) for rule in rules for label, _ in rule.labels}
         self._named = named | {label.removeprefix("exported_") for label in named}
@@ -82,6 +85,15 @@ class Rules:
         """For a target. Those that differ only in labels that no rule names get the same object."""
         named = frozenset(frozenset(pair for pair in each if pair[0] in self._named) for each in listings)
         return rules_of(self.rules, named)
+
+    def measured_as(self, rule: SeriesRule, series: Series, process: Hashable) -> Hashable:
+        """The series of a gauge that have the same answer are added up into one measurement.
+
+        A mean is over series, but for the terms of `a + b`. `matching` refuses a term that has several.
+        """
+        if not rule.is_mean:
+            return process
+        return target_of(series) if rule in self.sums else (series.name, series.labels, series.shared)
 
     def reads_any(self, page: Page) -> bool:
         counters, gauges = ((series for series, _ in each) for each in (page.points, page.levels))
@@ -121,7 +133,7 @@ class Rules:
 def _is_readable(rule: SeriesRule) -> bool:
     """One that another release accepted reads nothing here, which `status` shows, and stops no other."""
     try:
-        return bool(parse_selectors(rule.series) and parse_selectors(rule.per or rule.series))
+        return all(parse_selectors(text) for text in (rule.series, rule.per) if text)
     except InputError:
         return False
 

@@ -8,13 +8,16 @@ import asyncio
 import contextlib
 import logging
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache, partial, reduce
+from itertools import groupby
+from operator import attrgetter
 from typing import TYPE_CHECKING, Literal
 
-from switchback.agent.series.meter import Meter, Part, Settled
+from switchback.agent.series.meter import Meter
 from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import MEMORY, Reading
+from switchback.agent.series.row_maker import Part, RowMaker, Settled
 from switchback.agent.series.rules import UNLISTED, Rules
 from switchback.agent.series.stamps import Stamps, blocks_at
 from switchback.agent.series.unscheduled import scheduled_until_us, unscheduled
@@ -37,6 +40,7 @@ from switchback.wire.series import (
     SourceReport,
     SourceState,
     Uncertain,
+    Vanishing,
 )
 from switchback.wire.vouch import CacheReport
 
@@ -99,6 +103,8 @@ class Source(AgentStream):
         self.away_from_us = 0
         """When the last stream of this OTLP port ended, if it has had one."""
         self._takes_deltas = self._may_be_another = False
+        self.central_problems: Callable[[], Iterable[SourceProblem]] | None = None
+        """Set if it stands for a whole cluster in a central store."""
 
     @property
     def rules(self) -> Rules:
@@ -108,6 +114,12 @@ class Source(AgentStream):
     @property
     def owns(self) -> bool:
         return self.meter is not None and self._clock.monotonic_us() < self._owned_until_us
+
+    @property
+    def earliest_us(self) -> int:
+        """That a new row may have."""
+        assert self.meter
+        return max(self._watermark_us, self._born_us, self.meter.increases.uncounted_from_us)
 
     @property
     def is_anothers(self) -> bool:
@@ -175,6 +187,11 @@ class Source(AgentStream):
             self.listed_us = min(self.listed_us, now.low_us)
             if self.meter:
                 self.meter = None
+                self._begin(now.high_us)
+        elif now and self.meter and self.meter.increases.read_us is None:
+            # An idle source begins anew at each rest, even if no report moves its watermark.
+            from_us = self.meter.increases.uncounted_from_us
+            if from_us > now.high_us + NEWBORN_WAIT_US:
                 self._begin(now.high_us)
 
     def on_ack(self, next_seq: int) -> None:
@@ -260,8 +277,21 @@ class Source(AgentStream):
             self._send(self._settling(self.meter, final=True)())
 
     def _settling(self, meter: Meter, *, final: bool) -> Callable[[], Settled]:
-        earliest_us = max(self._watermark_us, self._born_us, meter.increases.uncounted_from_us)
-        return partial(meter.settle, self._stamps(), earliest_us, final)
+        return partial(meter.settle, self.stamps(), self.earliest_us, final)
+
+    def send_central(self, settled: Settled, read_us: int, maker: RowMaker) -> None:
+        """Each span goes by itself. A report joins its spans, and these are of different processes."""
+        assert self.meter
+        self.meter.complete_us, self.meter.increases.read_us = settled.watermark_us, read_us
+        self.meter.units, self.meter.lacks = maker.units, maker.lacks
+        for _, spans in groupby(settled.uncertain, attrgetter("from_us", "to_us")):
+            self._report(self._watermark_us, uncertain=list(spans))
+        for at in range(0, len(settled.vanished), MAX_GROUPS):
+            self._report(self._watermark_us, vanished=settled.vanished[at : at + MAX_GROUPS])
+        self._send(Settled(settled.watermark_us, settled.parts, settled.unread))
+
+    def report_now(self) -> None:
+        self._report(self._watermark_us)
 
     def _send(self, settled: Settled) -> None:
         *earlier, last = settled.parts or [_NO_ROWS]
@@ -271,7 +301,7 @@ class Source(AgentStream):
 
     def doubt(self, span: Span, why: str, *, died: bool = False) -> None:
         if self.meter:
-            self._report(self._watermark_us, [span] * died, self.meter.doubt_all(span, why, self._stamps()))
+            self._report(self._watermark_us, [span] * died, self.meter.doubt_all(span, why, self.stamps()))
 
     def stand_aside(self) -> None:
         """Nothing so far is this stream's to count."""
@@ -331,7 +361,7 @@ class Source(AgentStream):
             self.meter.complete_us = max(self.meter.complete_us, now.low_us - lag_us)
             if self._is_due(self.meter.complete_us):
                 span = self._watermark_us, self.meter.complete_us
-                self._report(span[1], uncertain=self.meter.doubt_gauges(span, self._stamps()))
+                self._report(span[1], uncertain=self.meter.doubt_gauges(span, self.stamps()))
 
     def name_unread(self, from_us: int) -> None:
         if now := self.now():
@@ -351,7 +381,7 @@ class Source(AgentStream):
             # Series that lag behind the readings have not told of the time since.
             to_us = now.high_us if ending == "uncertain" else self.meter.increases.read_us or 0
             to_us += EXIT_WITHIN_US * (ending == "exited")
-            uncertain = self.meter.doubt_all((from_us, to_us), "", self._stamps()) if from_us < to_us else []
+            uncertain = self.meter.doubt_all((from_us, to_us), "", self.stamps()) if from_us < to_us else []
         elif self.rules.rules:
             ahead_us = max((each.lease_us for each in self.grant_state.experiments), default=0)
             unread = [(from_us, now.high_us + ahead_us * (ending == "handed_over"))]
@@ -400,7 +430,7 @@ class Source(AgentStream):
         waited_us = self._clock.monotonic_us() - self._unanswered[0][1] if self._unanswered else 0
         self._may_be_cut_off |= waited_us > _ANSWERED_WITHIN_US or not self.link.connected
 
-    def _stamps(self) -> Stamps:
+    def stamps(self) -> Stamps:
         return Stamps(self.grant_state, self._clock.monotonic_us(), self._sources.past, self.listings)
 
     def _has_ended_block(self, now_us: int) -> bool:
@@ -418,6 +448,7 @@ class Source(AgentStream):
             else []
         )
         problems += self.meter.problems() if self.meter else ()
+        problems += self.central_problems() if self.central_problems else ()
         told, self._told = (
             self._told,
             SourceState(
@@ -428,6 +459,7 @@ class Source(AgentStream):
                 takes_deltas_for=self._sources.agent if self._takes_deltas else "",
                 units=self.meter.units[:MAX_METRICS] if self.meter else (),
                 lacks=self.meter.lacks[:MAX_METRICS] if self.meter else (),
+                central=self.central_problems is not None,
             ),
         )
         for each in set(self._told.problems) - set(told.problems):
@@ -442,6 +474,7 @@ class Source(AgentStream):
         uncertain: Sequence[Uncertain] = (),
         part: Part = _NO_ROWS,
         asks: bool = True,
+        vanished: Sequence[Vanishing] = (),
     ) -> None:
         """It `asks` for a grant if a block waits for one."""
         spans = minus(union(unread), self._named)
@@ -452,7 +485,13 @@ class Source(AgentStream):
             by_metric[each.metric].append(each)
         named = tuple(reduce(Uncertain.joined, each) for each in by_metric.values())[:MAX_GROUPS]
         report = SourceReport(
-            part.interval_us, part.time_us, spans, named, self._new_state(), ticks=part.ticks
+            part.interval_us,
+            part.time_us,
+            spans,
+            named,
+            self._new_state(),
+            ticks=part.ticks,
+            vanished=tuple(vanished),
         )
         self._watch_link()
         self._sent_us = max(self._sent_us, min(self._watermark_us, self._sure_until_us))

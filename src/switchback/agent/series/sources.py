@@ -10,6 +10,7 @@ from switchback.agent.series.peers import Peers
 from switchback.agent.series.source import Source
 from switchback.agent.series.stamps import Past
 from switchback.agent.stream import CLOSE_TIMEOUT_S, new_spool
+from switchback.node.grant_holder import GrantHolder
 from switchback.node.link.config import LinkConfig
 from switchback.node.spool.orphans import new_folder
 from switchback.wire.limits import new_stream_id
@@ -24,6 +25,8 @@ class Sources:
     def __init__(self, link_config: LinkConfig, spools: Path, agent: str) -> None:
         self.link_config, self.agent = link_config, agent
         self.open: set[Source] = set()
+        self.protects: GrantHolder | None = None
+        """The agent's own stream, if it can withdraw treatment when these show harm and no server answers."""
         self.past = Past()
         self.peers = Peers()
         self._spools = spools
@@ -57,6 +60,8 @@ class Sources:
         stream = new_stream_id(first_shard=first_shard)
         spool = new_spool(self.link_config, new_folder(self._spools, stream), stream, name, role)
         source = Source(self, spool)
+        if self.protects:
+            source.protect_itself(self.protects)
         sending = asyncio.create_task(source.link.run())
         self.open.add(source)
         try:

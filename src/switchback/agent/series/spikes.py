@@ -6,6 +6,7 @@ traffic goes on, or at least never falls back. So such an interval waits, and it
 """
 
 from collections import defaultdict, deque
+from statistics import median_high
 from typing import NamedTuple
 
 from switchback.agent.series.counters import measuring
@@ -143,7 +144,9 @@ class Spikes:
         if not (self._increases.lives.is_anonymous or self._increases.may_be_mixed):
             return only_firsts
         *earlier_us, gap_us = self._gaps_us
-        usual_us = max(earlier_us, default=0)
+        # The last answer may have been slow, and have had the counts of when it was asked for.
+        gap_us = max(gap_us, now_us - max((each.from_us for each in interval.increases), default=now_us))
+        usual_us = median_high(earlier_us or [0])
         was_unread = self._increases.lives.is_anonymous and gap_us > 2 * usual_us > 0
         counts = {
             each.series: each.point.count

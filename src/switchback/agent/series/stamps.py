@@ -4,11 +4,12 @@ from collections.abc import Iterator
 
 import msgspec
 
-from switchback.agent.series.levels import Period
+from switchback.agent.series.levels import GaugePeriod, Period
 from switchback.agent.series.points import MAX_AGE_US
 from switchback.agent.series.rules import UNLISTED, Listings, Rules, rules_of
 from switchback.node.stamper import FOREVER_US, GrantState, due
 from switchback.spans import Span
+from switchback.wire.limits import guard_us_of
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.series import SeriesRule
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -23,12 +24,12 @@ class Past:
 
     def __init__(self) -> None:
         self.grants: dict[str, ExperimentGrant] = {}
-        self._suspensions: dict[str, list[Span]] = {}
-        """By experiment, from when each was first seen until it was seen to have lifted."""
+        self._suspensions: dict[tuple[str, int], list[Span]] = {}
+        """By experiment and arm, from when each was first seen until it was seen to have lifted."""
 
-    def was_suspended(self, name: str, span: Span) -> bool:
+    def was_suspended(self, name: str, arm: int, span: Span) -> bool:
         return any(
-            from_us < span[1] and span[0] < to_us for from_us, to_us in self._suspensions.get(name, ())
+            from_us < span[1] and span[0] < to_us for from_us, to_us in self._suspensions.get((name, arm), ())
         )
 
     def wanted(self, grant_state: GrantState, since_us: int) -> Rules:
@@ -49,13 +50,21 @@ class Past:
             )
             earlier = _between(old.runs, first, runs[0].first_block if runs else now)
             if old.halted and not grant.halted:  # A restore was given up, and its halts with it.
-                self._suspensions[name] = [(0, now_us)]
+                self._suspensions |= {key: [(0, now_us)] for key in self._suspensions if key[0] == name}
             self.grants[name] = msgspec.structs.replace(grant, runs=_joined([*earlier, *runs]))
         self.grants = {name: grant for name, grant in self.grants.items() if grant.runs}
         self._suspensions = {
-            name: _suspensions(self._suspensions.get(name, []), grant.suspended, now_us)
+            (name, arm): _suspensions(
+                self._suspensions.get((name, arm), []), _is_suspended(grant, arm, now_us), now_us
+            )
             for name, grant in self.grants.items()
+            for arm in range(max(len(run.settings) for run in grant.runs))
         }
+
+
+def _is_suspended(grant: ExperimentGrant, arm: int, now_us: int) -> bool:
+    block = (now_us - grant.start_us) // grant.block_us
+    return grant.suspended or any(arm in run.withdrawn for run in _between(grant.runs, block, block + 1))
 
 
 def _suspensions(spans: list[Span], is_suspended: bool, now_us: int) -> list[Span]:
@@ -77,7 +86,7 @@ def _joined(runs: list[GrantedRun]) -> tuple[GrantedRun, ...]:
     for run in runs[1:]:
         last = joined[-1]
         if (last.version, last.first_block + len(last.arms)) == (run.version, run.first_block):
-            joined[-1] = msgspec.structs.replace(last, arms=last.arms + run.arms)
+            joined[-1] = msgspec.structs.replace(last, arms=last.arms + run.arms, withdrawn=run.withdrawn)
         else:
             joined.append(run)
     return tuple(joined)
@@ -99,6 +108,19 @@ class Stamps:
     def ticks_us(self) -> set[int]:
         return {rule.tick_us for grant in self._grants for run in grant.runs for rule in run.rules} - {0}
 
+    @property
+    def spreads(self) -> bool:
+        return any(rule.spread_us for grant in self._grants for run in grant.runs for rule in run.rules)
+
+    def edges_in(self, span: Span) -> Iterator[int]:
+        """Of blocks, and of their kept windows. Some may come twice."""
+        step_us = min((grant.block_us for grant in self._grants), default=FOREVER_US)
+        times_us = *range(*span, step_us), span[1]
+        for grant, block, run in (each for at_us in times_us for each in self._running(at_us)):
+            start_us = grant.start_us + block * grant.block_us
+            offsets_us = 0, run.washout_us, grant.block_us - guard_us_of(grant.block_us), grant.block_us
+            yield from (start_us + each for each in offsets_us if span[0] < start_us + each < span[1])
+
     def rules_at(self, time_us: int) -> Rules:
         """Experiments that share a metric make it alike, but may differ in the edges and labels they want."""
         running = list(self._running(time_us))
@@ -111,6 +133,8 @@ class Stamps:
                     edges = rule.edges or other.edges
                     counter = max(rule.counter, other.counter)  # `observed` prevails, and then `added`.
                     told = {"counter": counter, "unit": max(rule.unit, other.unit)}
+                    if other.is_mean:  # Its measurements add up to the same sum.
+                        rule = msgspec.structs.replace(rule, is_mean=True)
                     rule = msgspec.structs.replace(rule, edges=edges, labels=tuple(labels.items()), **told)
                 by_metric[rule.metric] = rule
             self._rules[key] = rules_of(frozenset(by_metric.values())).under(self._listings)
@@ -126,6 +150,14 @@ class Stamps:
             (time_us - grant.start_us) % grant.block_us < run.washout_us for grant, _, run in running
         )
         return tuple(block for _, block, _ in running), tuple(in_washout)
+
+    def gauge_period_at(self, time_us: int) -> GaugePeriod:
+        guarded = (
+            grant.name
+            for grant, _, _ in self._running(time_us)
+            if (time_us - grant.start_us) % grant.block_us >= grant.block_us - guard_us_of(grant.block_us)
+        )
+        return GaugePeriod(*self.period_at(time_us), frozenset(guarded))
 
     def stamped(self, span: Span, earliest_us: int, sound: bool) -> tuple[tuple[Stamp, ...], int]:
         """The stamps, and the time. An interval is confirmed only if it is `sound` and lies in one block.
@@ -150,7 +182,7 @@ class Stamps:
             stamp = Stamp(grant.name, run.version, block, Arm(arm), Status.CONFIRMED)
             if now and now.status.is_stopped:
                 stamp = msgspec.structs.replace(stamp, arm=Arm.CONTROL, status=now.status)
-            elif not whole or grant.halted or self._past.was_suspended(grant.name, span):
+            elif not whole or grant.halted or self._past.was_suspended(grant.name, arm, span):
                 stamp = msgspec.structs.replace(stamp, status=Status.MIXED)
             stamps.append(stamp)
         return tuple(stamps), time_us

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from switchback.agent.series.counters import begins_at_zero
-from switchback.agent.series.peers import Peers
+from switchback.agent.series.peers import Peers, is_rounded
 from switchback.agent.series.points import (
     MAX_SERIES,
     MEMORY,
@@ -28,6 +28,10 @@ SEVERAL = (
     "Several writers export as one source, so it is not counted. Give each process and provider its own "
     "service.instance.id, and send each through one Collector. A proxy must add a Via header"
 )
+REPEATED = (
+    "An export came twice, and is counted once. It may be a retry, or of two providers that count alike. "
+    "Give each provider its own service.instance.id"
+)
 _APART_US = 1000
 """The metrics of one collection may be timed nearly so far apart."""
 
@@ -37,6 +41,8 @@ class _Latest(NamedTuple):
     line: Line | None
     export: int
     """Numbers the source's exports."""
+    from_us: int
+    """When the point before it ended."""
 
 
 class _Clash(NamedTuple):
@@ -65,6 +71,8 @@ class Writers:
     def __init__(self, peers: Peers) -> None:
         self.several, self.mixed = Sign(), Sign()
         """The second says that not even their counters can be told apart."""
+        self.repeated_from_us: int | None = None
+        """Of the time that is yet to be named, since a second writer's points may have passed for a retry."""
         self._peers, self._source = peers, object()
         self._exports = 0
         self._latest: dict[Hashable, dict[tuple[int, Labels], _Latest]] = {}
@@ -75,7 +83,9 @@ class Writers:
         counters, levels = page.points + page.unwanted, [e for e in page.levels if e[0].name != UP.name]
         mixed_us = list[int]()
         if page.is_anonymous and not reading.line:
-            mixed_us += (each[1].end_us for each in page.points + levels if self._is_another_s(*each))
+            mixed_us += (each.end_us for each in self._of_another(page.points + levels))
+        if not reading.line:  # Or else connections show who wrote what.
+            self._note_repeats(page.points + levels, reading)
         earlier = [own for each in counters if not each[1].delta and (own := self._own(*each))]
         clashes = [clash for each in counters for clash in self._take(*each, reading.line, rules)]
         mixed_us += (each.from_us for each in clashes if not each.has_own_start)
@@ -90,22 +100,41 @@ class Writers:
             self._latest.clear()
 
     def note_named(self, until_us: int) -> None:
+        self.repeated_from_us = None
         for sign in self.several, self.mixed:
             sign.from_us = sign.from_us and until_us
 
     def _own(self, series: Series, point: Point) -> _Latest | None:
         return self._latest.get(identity_of(series), {}).get(_key_of(series, point))
 
-    def _is_another_s(self, series: Series, point: Point) -> bool:
-        """With no instance id, Collectors that add different attributes make two sources of one process."""
-        has_returned = self._peers.takes_over(self._source, series, point) and self._own(series, point)
-        return self._peers.is_copy(self._source, series, point) or bool(has_returned)
+    def _of_another(self, points: list[tuple[Series, Point]]) -> list[Point]:
+        """With no instance id, Collectors that add different attributes make two sources of one process.
+
+        Two processes share a start in whole milliseconds by chance, so any start of its own clears a source.
+        """
+        taken = [(each, self._peers.takes_over(self._source, *each)) for each in points]
+        known = [(each[1], is_taken) for each, is_taken in taken if each[1].start_us and self._own(*each)]
+        are_all = all(is_taken for _, is_taken in known)
+        returned = [point for point, is_taken in known if is_taken and (are_all or point.start_us % 1000)]
+        return returned + self._peers.copies(self._source, points)
+
+    def _note_repeats(self, points: list[tuple[Series, Point]], reading: Reading) -> None:
+        """Only a retry can repeat a time that is finer than a millisecond."""
+        for series, point in points:
+            if (
+                is_rounded(series, point)
+                and point
+                and (own := self._own(series, point))
+                and own.point == point
+            ):
+                from_us = own.from_us + reading.shifts_us[0]
+                self.repeated_from_us = min(self.repeated_from_us or from_us, from_us)
 
     def _take(self, series: Series, point: Point, line: Line | None, rules: Rules) -> Iterator[_Clash]:
         writers, key = self._latest.setdefault(identity_of(series), {}), _key_of(series, point)
         start_ns, end_us, own = key[0], point.end_us, writers.get(key)
         last_us = point.start_us if point.delta else own.point.end_us if own else 0
-        for (its_start_ns, resource), (its, its_line, _) in writers.items():
+        for (its_start_ns, resource), (its, its_line, _, _) in writers.items():
             from_us = last_us or start_ns // 1000 * (its_start_ns != start_ns)
             if abs(its.end_us - end_us) <= _APART_US:
                 clashes = resource != series.shared
@@ -123,7 +152,7 @@ class Writers:
             yield from (_Clash(last_us, False) for use in uses if begins_at_zero(use.rule.counter, point))
         if not own or own.point.end_us < end_us:
             writers.pop(key, None)
-            writers[key] = _Latest(point, line, self._exports)
+            writers[key] = _Latest(point, line, self._exports, last_us or start_ns // 1000 or end_us)
         if len(writers) > MEMORY:
             del writers[next(iter(writers))]
 

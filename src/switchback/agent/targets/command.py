@@ -17,6 +17,7 @@ from switchback.agent.targets.target import Change, Reading, TargetError, among
 from switchback.node.stamper import Settings
 
 MAX_OUTPUT_BYTES = 1 << 20
+RESTART_VARIABLE = "SWITCHBACK_RESTART"
 GRACE_S = 0.5
 """Between SIGTERM and SIGKILL, for a command that has to end early."""
 _LOOK_S = 0.02
@@ -51,12 +52,19 @@ class Command:
         return Reading(among(self.settings, printed), converging, printed.get("instance"), tells=tells)
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
-        self._run(self._apply, msgspec.json.encode(change.values) + b"\n", interrupted)
+        given = msgspec.json.encode(change.values) + b"\n"
+        self._run(self._apply, given, interrupted, os.environ | {RESTART_VARIABLE: change.restart})
 
     def refusal(self, values: Settings) -> str | None:
         return None
 
-    def _run(self, command: Sequence[str], given: bytes, interrupted: threading.Event) -> bytes:
+    def _run(
+        self,
+        command: Sequence[str],
+        given: bytes,
+        interrupted: threading.Event,
+        env: dict[str, str] | None = None,
+    ) -> bytes:
         """Output goes to files: a daemon that the command starts would hold a pipe open for ever."""
         with (
             _running(command),
@@ -64,7 +72,13 @@ class Command:
             tempfile.TemporaryFile() as output,
             tempfile.TemporaryFile() as errors,
             subprocess.Popen(
-                command, stdin=subprocess.PIPE, stdout=output, stderr=errors, process_group=group, bufsize=0
+                command,
+                stdin=subprocess.PIPE,
+                stdout=output,
+                stderr=errors,
+                process_group=group,
+                bufsize=0,
+                env=env,
             ) as process,
         ):
             assert process.stdin

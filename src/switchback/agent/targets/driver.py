@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
 from switchback.agent.targets import dry_run, left_behind
+from switchback.agent.targets.crashes import Crashes
 from switchback.agent.targets.cut_short import owing_for_cut_short
 from switchback.agent.targets.handovers import Handovers, LastWatchdog
 from switchback.agent.targets.keeper import Keeper
@@ -41,7 +42,7 @@ from switchback.clock import SECOND_US, Clock
 from switchback.node.stamper import Decision, due
 from switchback.wire.batch import Death
 from switchback.wire.messages import Grant
-from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheAnswer, CacheState, Trouble
+from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheAnswer, CacheQuestion, CacheState, Trouble
 
 _LEDGER_WAIT_US = 5 * SECOND_US
 """What its folder has may be long out of date, so it acts on that alone only after this."""
@@ -98,7 +99,7 @@ class Driver:
         self._stopping = False
         self._began_us = self._read_us = clock.monotonic_us()
         self._last_watchdog: LastWatchdog | None = None
-        self._silence = Silence()
+        self._silence, self._crashes = Silence(), Crashes(stream.spool.origin.node)
         self._read_took_us = 0
         self._answer: CacheAnswer | None = None
         self._said: Troubles = {}
@@ -151,10 +152,11 @@ class Driver:
         if not self._state.pending:
             self._inherit(None)
         self._beat()
-        began_us = self._clock.monotonic_us()
+        began_us, question = self._clock.monotonic_us(), self._stream.question
         observed = await self._read(began_us)
         ended_us = self._clock.monotonic_us()
         decisions, until_us = due(self._stream.grant_state, ended_us)
+        self._note_deaths(observed, began_us, ended_us)
         self._inherit(observed if isinstance(observed, Reading) else None)
         self._follow_grant()
         self._observe(observed, began_us, ended_us, decisions)
@@ -179,8 +181,16 @@ class Driver:
         if step.action is Action.APPLY:
             await self._apply(troubles)
             until_us = ended_us
-        await self._answer_question()
+        await self._answer_question(question, observed)
         return min(until_us, ended_us + self._poll_us)
+
+    def _note_deaths(self, observed: Reading | TargetError, began_us: int, ended_us: int) -> None:
+        """A server that has two addresses dies once, under the one that drives it."""
+        spool = self._stream.spool
+        if isinstance(observed, Reading) and observed.deaths is not None:
+            spool.note_deaths(*(Death(each[-128:], began_us, ended_us) for each in observed.deaths))
+        elif (own := self._crashes.see(observed, began_us, ended_us)) is not None:
+            spool.note_deaths(*(() if self._membership.twin else own))
 
     def _outwait_last_watchdog(self, observed: Reading | TargetError, now_us: int) -> None:
         is_on_control = isinstance(observed, Reading) and not self._state.moved(observed)
@@ -233,7 +243,8 @@ class Driver:
             and member.listed
             and not (self._stopping or member.left or member.twin)
         ):
-            wants = wants_of(self._target.settings, self._stream.grant_state, decisions, now.low_us)
+            restarts = self._watch.orders.spec.restarts
+            wants = wants_of(self._target.settings, self._stream.grant_state, decisions, now.low_us, restarts)
             wanted = wanted._replace(wants=tuple(wants))
         return wanted
 
@@ -395,6 +406,8 @@ class Driver:
         for grant in grant_state.experiments:
             if grant.name in self._state.rolled_back and not grant.halted:
                 troubles[_rolled_back(grant.name)] = "unconfirmed"
+        if text := _overwritten(self._state):
+            troubles[text] = None
         if behind := self._keeper.left_behind:
             text = left_behind.UNWATCHED if behind.unwatched else left_behind.EXPLAINED
             troubles[text] = "left_on_treatment" if any(behind.left_behind.values()) else "unconfirmed"
@@ -419,9 +432,9 @@ class Driver:
                 agent=observer.agent,
                 undone_us=self._undone_us,
                 instance=digest_of(None if observer.unreadable or not state.last else state.last.instance),
+                overwritten=_overwritten(state)[:MAX_DETAIL_CHARACTERS],
             )
-            is_news = (worst, new.rolled_back, detail) != (last.trouble, last.rolled_back, last.detail)
-            if is_news or stored != self._stream.pending:
+            if _gist(new) != _gist(last) or stored != self._stream.pending:
                 self._stream.cut_wanted.set()
 
     def _beat(self) -> None:
@@ -431,12 +444,16 @@ class Driver:
         unseen = state.settings_in(Phase.INHERITED) | state.treated
         self._watch.beat(Duty(pending, reached, unseen=unseen, is_shared=self._observer.name_is_shared))
 
-    async def _answer_question(self) -> None:
-        if not (question := self._stream.question):
+    async def _answer_question(self, question: CacheQuestion | None, observed: Reading | TargetError) -> None:
+        if not question:
             self._answer = None
         elif not self._answer or self._answer.question != question.id:
             self._beat()
-            self._answer = await asyncio.to_thread(dry_run.answer, self._target, question)
+            spec = self._watch.orders.spec
+            converges_us = spec.converges_us if spec.slow else 0
+            self._answer = await asyncio.to_thread(
+                dry_run.answer, self._target, question, observed, converges_us
+            )
             if self._observer.state:
                 self._observer.state = replace(self._observer.state, answer=self._answer)
             self._stream.cut_wanted.set()
@@ -446,7 +463,19 @@ def _cause(state: State, reading: Reading) -> str:
     """Why the time up to this reading may not be vouched for, for the seal. `state` is from before it."""
     if any(each.stuck for each in state.backoffs):
         return "stuck"
+    if state.overwrite and state.settings_in(Phase.UNFINISHED) & reading.synced.keys():
+        return "overwritten"
     return "converging" if reading.converging or state.pending.unsettled else ""
+
+
+def _gist(state: CacheState) -> object:
+    """A change of this is told at once."""
+    return state.trouble, state.rolled_back, state.detail, state.overwritten
+
+
+def _overwritten(state: State) -> str:
+    after = "The agent sets it again, and the time between is excluded. To stop that, halt the experiment."
+    return f"{state.overwrite.why} {after}" if state.overwrite else ""
 
 
 def _log_news(before: State, after: State, reading: Reading) -> None:

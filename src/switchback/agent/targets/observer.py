@@ -209,10 +209,11 @@ class Observer:
                 self.note_absence(*self._unlisted_us)
         else:
             self._follow_address(last.reading, reading)
-            unbroken = self._extend(last, look)
-            self._count(last, look, unbroken)
+            unbroken, was_rewritten = self._extend(last, look), self._lost_to_other_writes(last, look)
+            # The missing vouch excludes these lookups, as it does any request, and the seal then says why.
+            self._count(last, look, self.confirmed if was_rewritten else unbroken)
             self._note_idle(last, look)
-            if not cause and self._lost_to_other_writes(last, look):
+            if not cause and was_rewritten:
                 cause, self.had_other_writes = "other_write", True
             self._explain(look.latest_us + IN_FLIGHT_US, cause)
         self.confirmed = {}
@@ -265,12 +266,16 @@ class Observer:
     def _lost_to_other_writes(self, last: Look, look: Look) -> bool:
         before, after = last.reading, look.reading
         looks_same = (before.instance, before.values) == (after.instance, after.values)
-        return looks_same and bool(self.confirmed) and not after.unchanged_since(before)
+        was_watched = bool(self.confirmed) and self._are_close(last, look)
+        return looks_same and was_watched and not after.unchanged_since(before)
+
+    def _are_close(self, last: Look, look: Look) -> bool:
+        return look.earliest_us - last.latest_us <= self._max_gap_us
 
     def _note_idle(self, last: Look, look: Look) -> None:
         before, after = last.reading, look.reading
         unused = _counts_on(before, after) and before.usage == after.usage
-        close = look.earliest_us - last.latest_us <= self._max_gap_us
+        close = self._are_close(last, look)
         if not (unused and close and before.standby and after.standby) or self._awaits_arm(last, look):
             self._idle_from_us = None
             return
@@ -294,7 +299,7 @@ class Observer:
 
     def _extend(self, last: Look, look: Look) -> dict[str, Vouch]:
         before, after = last.reading, look.reading
-        if not after.unchanged_since(before) or look.earliest_us - last.latest_us > self._max_gap_us:
+        if not after.unchanged_since(before) or not self._are_close(last, look):
             return {}
         unbroken, vouches = {}, self._held.vouches if self._held else self._vouches
         for name, span in self.confirmed.items():

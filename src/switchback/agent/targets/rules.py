@@ -12,6 +12,10 @@
    incident on their hands. So that treatment is applied no more, until somebody sets it by hand again.
 6. Control needs no reading, since a treatment may be why there is none. It is applied once the treatment is
    no longer wanted, or nothing could be read for `converges_us`.
+7. A deploy tool that puts control back has only applied its manifest. The write is made again, after a wait
+   that doubles while the tool keeps at it.
+8. A slow target is written at each of the schedule's restarts, flip or not, so both arms get the same ones.
+9. An arm that could delete what control keeps is never applied, unless the experiment's file allows that.
 """
 
 from collections.abc import Iterator
@@ -22,8 +26,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from switchback.agent.targets.pending import PendingRestore
-from switchback.agent.targets.state import UNSETTLED, Backoff, Phase, State, Write
-from switchback.agent.targets.target import Change, Reading, TargetDownError, TargetError, among
+from switchback.agent.targets.state import UNSETTLED, Backoff, Overwrite, Phase, State, Write
+from switchback.agent.targets.target import (
+    ALLOW_EVICTION,
+    Change,
+    Reading,
+    TargetDownError,
+    TargetError,
+    among,
+)
 from switchback.clock import SECOND_US
 from switchback.node.stamper import Settings
 from switchback.schedule.durations import format_duration
@@ -36,6 +47,7 @@ READ_PATIENCE_US = 3 * SECOND_US
 """Control waits for a reading that has taken up to this much longer than the last good one."""
 ROOM_BYTES = MAX_PENDING_BYTES // 2
 """For a pending restore of this agent's own. It may also inherit one."""
+OVERWRITE_SHOWN_US = 3600 * SECOND_US
 SAVE = Change({}, save=True)
 
 
@@ -48,6 +60,9 @@ class Want(NamedTuple):
     control: Settings
     treatments: tuple[Settings, ...]
     """Of every version that is granted."""
+    restart: str = ""
+    """Names the block, or the long hold, for a target that restarts at the start of each."""
+    may_evict: bool = False
 
 
 class Wanted(NamedTuple):
@@ -106,7 +121,10 @@ def choose(state: State, wanted: Wanted, observed: Observed, now_us: int, conver
         )
 
     reading = observed if isinstance(observed, Reading) else None
-    state = _after_reading(state, wanted, reading, now_us) if reading else _after_no_reading(state, now_us)
+    if reading:
+        state = _after_reading(_after_others_asked(state, wanted, reading, now_us), wanted, reading, now_us)
+    else:
+        state = _after_no_reading(state, now_us)
     state, stuck = _after_deadlines(state, wanted, observed, now_us, converges_us)
     troubles: list[tuple[str, Trouble]] = []
     if reading:
@@ -120,7 +138,8 @@ def choose(state: State, wanted: Wanted, observed: Observed, now_us: int, conver
             state = state._replace(pending=replace(state.pending, saved=True))
         arms, restore = [], _blind_restore(state, wanted, now_us)
 
-    changes = [Change(values) for values in (restore, *arms) if _needs_writing(state, values)]
+    due = (Change(values, restart=_restart_for(state, wanted, values)) for values in (restore, *arms))
+    changes = [change for change in due if _needs_writing(state, change)]
     if reading and state.pending.saved and not state.pending.to_restore(reading):
         changes.insert(0, SAVE)
     state = _forget_backoffs(state, wanted, [restore, *arms])
@@ -151,13 +170,20 @@ def _before_apply(state: State, change: Change) -> State:
             overtook_control=overtakes and value != control,
             reads_as_before=name in state.pending.lagging
             and (not state.last or state.last.holds({name: value})),
+            restart=change.restart,
         )
-    return state._replace(writes=writes, applying=change)
+    is_control = bool(change.values) and change.values.items() <= state.pending.control.items()
+    return state._replace(writes=writes, applying=change._replace(is_control=is_control))
+
+
+def _restart_for(state: State, wanted: Wanted, values: Settings) -> str:
+    scheduled = (want for want in wanted.wants if want.experiment not in state.rolled_back)
+    return next((want.restart for want in scheduled if want.values == values), "")
 
 
 def _after_apply(state: State, returned: Returned, now_us: int, converges_us: int) -> State:
-    change = state.applying
-    assert change
+    assert state.applying
+    change = Change(state.applying.values, state.applying.save)
     phase = Phase.UNFINISHED if returned.failure else Phase.CONVERGING
     written = among(change.values, state.writes)
     writes = {name: w._replace(phase=phase, until_us=now_us + converges_us) for name, w in written.items()}
@@ -178,8 +204,31 @@ def _is_in_the_way(state: State, wanted: Wanted) -> bool:
     return bool(running.keys() & scheduled.keys() and state.treated.difference(scheduled, running))
 
 
+def _after_others_asked(state: State, wanted: Wanted, reading: Reading, now_us: int) -> State:
+    """Where they asked for an arm's value, any part of ours may still serve, so that write is UNFINISHED."""
+    last, writes, by_hand = state.overwrite, dict(state.writes), set()
+    overwrite = last if last and wanted.values and now_us < last.at_us + OVERWRITE_SHOWN_US else None
+    asked = reading._replace(values=reading.asked, converging=False)
+    for name in state.settings_in(Phase.CONVERGING, Phase.SERVING) & reading.asked.keys():
+        if asked.holds(among([name], (write := writes[name]).values)):
+            continue
+        if name in state.pending.not_back(asked).keys() - state.pending.to_restore(asked).keys():
+            del writes[name]
+            continue
+        writes[name] = write._replace(phase=Phase.UNFINISHED)
+        if why := reading.synced.get(name):
+            keeps_at_it = last and now_us < last.until_us + (RETRY_US << TREATMENT_DOUBLINGS)
+            times = last.times if last and keeps_at_it else 0
+            wait_us = _wait_us(state, write.values, RETRY_US, times)
+            overwrite = Overwrite(write.values, times + 1, now_us, now_us + wait_us, why)
+        elif state.last and state.last.instance == reading.instance:
+            by_hand.add(name)
+    rolled_back = _rolled_back(state, wanted, asked, by_hand)
+    return state._replace(writes=writes, overwrite=overwrite, rolled_back=rolled_back)
+
+
 def _after_reading(state: State, wanted: Wanted, reading: Reading, now_us: int) -> State:
-    pending, rolled_back, writes = state.pending.after(state.last, reading), state.rolled_back, {}
+    pending, writes = state.pending.after(state.last, reading), {}
     pending = pending.with_unsettled(state.settings_in(*UNSETTLED))
     restarted = state.last is not None and state.last.instance != reading.instance
     treated, changed_by_others = pending.to_restore(reading), set()
@@ -206,6 +255,16 @@ def _after_reading(state: State, wanted: Wanted, reading: Reading, now_us: int) 
             )
         elif not (restarted or write.restarted or control_landed):
             changed_by_others.add(name)
+    rolled_back = _rolled_back(state, wanted, reading, changed_by_others)
+    return state._replace(
+        pending=pending, writes=writes, rolled_back=rolled_back, last=reading, unreadable_from_us=None
+    )
+
+
+def _rolled_back(
+    state: State, wanted: Wanted, reading: Reading, changed_by_others: set[str]
+) -> frozenset[str]:
+    rolled_back = state.rolled_back
     for want in wanted.wants:
         moved = changed_by_others & want.values.keys()
         if want.experiment in rolled_back:
@@ -215,9 +274,7 @@ def _after_reading(state: State, wanted: Wanted, reading: Reading, now_us: int) 
             reading, {n: v for n, v in among(moved, want.control).items() if v != want.values[n]}
         ):
             rolled_back |= {want.experiment}
-    return state._replace(
-        pending=pending, writes=writes, rolled_back=rolled_back, last=reading, unreadable_from_us=None
-    )
+    return rolled_back
 
 
 def _after_no_reading(state: State, now_us: int) -> State:
@@ -256,7 +313,7 @@ def _why_stuck(values: Settings, late: Settings, observed: Reading | TargetError
         found = "it cannot be read"
     else:
         found = (
-            "it is converging"
+            observed.waits_for or "it is converging"
             if observed.converging
             else f"it reads back as {among(late, observed.values)!r}"
         )
@@ -274,8 +331,13 @@ def _take_on(
     """The values to hold for each experiment that can be driven, whose restore is then pending."""
     pending, ours, arms = state.pending, state.moved(reading), []
     troubles: list[tuple[str, Trouble]] = []
-    for name, values, control, treatments in wanted.wants:
+    for name, values, control, treatments, _, may_evict in wanted.wants:
         refusal = f"Will not apply the treatment of {name}"
+        losses = [] if may_evict else [reading.destroys(control, each) for each in (values, *treatments)]
+        if loss := next(filter(None, losses), ""):
+            troubles.append((f"{refusal}: {loss}. {ALLOW_EVICTION}", "unconfirmed"))
+            if losses[0]:
+                continue
         if lacking := sorted(values.keys() - control.keys()):
             troubles.append((f"{refusal}: control gives no {lacking[0]!r} to go back to.", "unconfirmed"))
             continue
@@ -377,9 +439,14 @@ def _note_served(state: State, wanted: Wanted) -> State:
     return state._replace(pending=replace(state.pending, served=served))
 
 
-def _needs_writing(state: State, values: Settings) -> bool:
-    on_their_way = state.settings_in(Phase.CONVERGING, Phase.SERVING)
-    return not all(name in on_their_way and _is(state.writes[name], name, v) for name, v in values.items())
+def _needs_writing(state: State, change: Change) -> bool:
+    on_their_way = among(state.settings_in(Phase.CONVERGING, Phase.SERVING), state.writes)
+    return not all(
+        (write := on_their_way.get(name))
+        and _is(write, name, value)
+        and change.restart in ("", write.restart)
+        for name, value in change.values.items()
+    )
 
 
 def _back_off(
@@ -387,16 +454,21 @@ def _back_off(
 ) -> State:
     last = state.backoff_of(change)
     tries = last.tries if last else 0
-    if change.values.items() <= state.pending.control.items():
-        wait_us = RETRY_US << min(tries, CONTROL_DOUBLINGS)
-    else:
-        wait_us = first_us << min(tries, TREATMENT_DOUBLINGS)
+    wait_us = _wait_us(state, change.values, first_us, tries)
     others = (each for each in state.backoffs if each is not last)
     return state._replace(backoffs=(*others, Backoff(change, tries + 1, now_us + wait_us, why, stuck)))
 
 
+def _wait_us(state: State, values: Settings, first_us: int, tries: int) -> int:
+    if values.items() <= state.pending.control.items():
+        return RETRY_US << min(tries, CONTROL_DOUBLINGS)
+    return first_us << min(tries, TREATMENT_DOUBLINGS)
+
+
 def _backs_off(state: State, change: Change, now_us: int) -> bool:
-    return (backoff := state.backoff_of(change)) is not None and now_us < backoff.until_us
+    overwrite = state.overwrite if state.overwrite and state.overwrite.values == change.values else None
+    waits = state.backoff_of(Change(change.values, change.save)), overwrite
+    return any(now_us < each.until_us for each in waits if each)
 
 
 def _forget_backoffs(state: State, wanted: Wanted, due: list[Settings]) -> State:

@@ -9,6 +9,7 @@ A setting that the agent has not touched has no phase. One that it has is in the
 
 A new write, from any phase, is APPLYING. Until one is SERVING, whatever the setting reads as is the agent's
 own doing. Once it is, any other value is somebody else's, and the setting has no phase again.
+A target that tells what it was asked for shows somebody else's write at once, even while CONVERGING.
 """
 
 from collections.abc import Collection
@@ -45,6 +46,7 @@ class Write(NamedTuple):
     """It undoes a change that never showed, so every reading may still be the old one."""
     restarted: bool = False
     """The target has restarted, and has yet to say what it came back on."""
+    restart: str = ""
 
 
 class Backoff(NamedTuple):
@@ -55,6 +57,16 @@ class Backoff(NamedTuple):
     until_us: int
     why: str
     stuck: bool = False
+
+
+class Overwrite(NamedTuple):
+    """A deploy tool has undone a write. That is not made again before `until_us`."""
+
+    values: Settings
+    times: int
+    at_us: int
+    until_us: int
+    why: str
 
 
 class State(NamedTuple):
@@ -68,6 +80,7 @@ class State(NamedTuple):
     last: Reading | None = None
     unreadable_from_us: int | None = None
     """When the readings began to fail, if the latest did."""
+    overwrite: Overwrite | None = None
 
     def settings_in(self, *phases: Phase) -> frozenset[str]:
         return frozenset(name for name, write in self.writes.items() if write.phase in phases)

@@ -11,6 +11,8 @@ from typing import Any, NamedTuple, Protocol
 from switchback.errors import SwitchbackError
 from switchback.node.stamper import Settings
 
+ALLOW_EVICTION = "A halt would not bring those keys back. If you can spare them, write may_evict = true."
+
 
 class TargetError(SwitchbackError):
     """A setting could not be read or applied. Part of it may have been."""
@@ -62,6 +64,18 @@ class Reading(NamedTuple):
     """It came over an old connection, so the address may lead to another server by now."""
     means: Callable[[Any, Any], bool] = operator.eq
     """Whether a value as the target spells it is one as an experiment's file does."""
+    waits_for: str = ""
+    """What keeps it converging."""
+    asked: Settings = {}  # noqa: RUF012
+    """What it is converging to, or has. It shows a change as soon as `apply` has returned."""
+    synced: dict[str, str] = {}  # noqa: RUF012
+    """The settings that a deploy tool wrote last, with all else. For each: which tool, and how to stop it."""
+    deaths: tuple[str, ...] | None = None
+    """A name for each of its processes that has died since the last reading."""
+    lag_us: int = 0
+    """How long it says that it goes on acting as before, once a change is serving."""
+    destroys: Callable[[Settings, Settings], str] = lambda control, values: ""
+    """What the values could delete for good, though control would keep it. Empty if nothing, or unknown."""
 
     def holds(self, values: Settings) -> bool:
         return all(not self.converging and self.means(self.values[name], v) for name, v in values.items())
@@ -77,7 +91,7 @@ class Reading(NamedTuple):
 
     def differences(self, values: Settings) -> str:
         if values and self.converging:
-            return "a change is under way"
+            return self.waits_for or "a change is under way"
         return "; ".join(
             f"{name} is {self.values[name]!r}, and not {value!r}"
             for name, value in values.items()
@@ -89,6 +103,9 @@ class Change(NamedTuple):
     values: Settings
     save: bool = False
     """Then save the settings for the next start. Asked only of a target whose readings have `saves`."""
+    restart: str = ""
+    """If this differs from the last, restart whatever a change would, even if the values are the same."""
+    is_control: bool = False
 
 
 class Target(Protocol):

@@ -5,7 +5,7 @@ Failures are what goes unmeasured, so each is taken to have been a disaster, how
 
 from switchback.analysis.checks.loss_under_load import disaster
 from switchback.analysis.checks.outlasting import TAIL_SHARE
-from switchback.analysis.measure import TOLERANCE, Measure
+from switchback.analysis.estimates.measure import TOLERANCE, Measure
 from switchback.wire.stamp import Arm
 
 LARGE_SHIFT = 0.01

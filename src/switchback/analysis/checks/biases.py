@@ -1,21 +1,27 @@
 """Which of the estimates in `launch` are clearly not zero, and the words for them.
 
 Carry-over is no fault where holds measured it. It withholds the verdict where they cannot, or where it
-contradicts the user's word.
+contradicts the user's word. Each test has false alarms, so only a sign beyond chance does that. A lesser one
+widens the interval, and a clear effect still gets its verdict.
 """
 
 from switchback.analysis.checks import carry_over
 from switchback.analysis.checks.carry_over import largest, shown
-from switchback.analysis.headline import amount
-from switchback.analysis.intervals import Estimate
-from switchback.analysis.launch import NOTHING, Launch
-from switchback.analysis.measure import Measure
+from switchback.analysis.estimates.intervals import Estimate
+from switchback.analysis.estimates.launch import NOTHING, Launch
+from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.report import Check
+from switchback.analysis.verdicts.headline import amount
 from switchback.schedule.durations import format_duration
 
 SHARED_ERROR = 0.005
 MINUTES_ERROR = 0.005
 DECLARED_ERROR = 0.005
+BEYOND_CHANCE = 2e-4
+"""A bias that is clear even at this level was not picked by chance."""
+OBJECTION_ERROR = 0.05
+SIGN_REACH = 3
+"""A sign of carry-over is measured with one lag, so slower carry-over may be this many times as large."""
 ROUNDING_GAIN = 1e4
 """A regression may magnify rounding by this much."""
 MISFIT = 0.2
@@ -30,12 +36,14 @@ class Biases:
     def __init__(self, measure: Measure) -> None:
         self._measure, self.table = measure, measure.table
         self.launch = Launch(measure)
-        self.settled, self.beside = self.launch.settled(self.launch.mean_by_block)
+        self.holds, self.beside = self.launch.holds_of_mean()
+        self.settled = self.holds.now if self.holds else None
         self.least_error, self.of_guardrail = measure.least_error, bool(measure.guardrails)
         self.tolerance = max(measure.tolerance, measure.effect.se)
         """A smaller bias does not matter, or is less than the error of the effect that it would correct."""
 
-        quick = [carry_over.check_slices(measure), carry_over.check_previous_arm(measure)]
+        self._quick = [carry_over.check_slices(measure), carry_over.check_previous_arm(measure)]
+        quick = [self._unless_by_chance(*each) for each in self._quick]
         self.drifts = any(check.status == "failed" for check in quick)
         (shared, self.shared), (minutes, self.minutes) = self._shared(), self._minutes()
         if self.settled:
@@ -45,19 +53,33 @@ class Biases:
         self.checks = [*quick, shared, minutes, self._slow()]
 
     @property
+    def possible_moves(self) -> list[float]:
+        """How far the signs of carry-over say that the effect may move, though the user says it has settled.
+
+        Short pairs show slow carry-over so roughly that its false alarms would undo even a huge effect.
+        """
+        signs = [sign for check, sign in self._quick if sign and check.status != "passed"]
+        slow = (
+            self.launch.sign_of_carry_over if self.table.schedule.rounds and not self.of_guardrail else None
+        )
+        if slow and abs(slow.value) > max(slow.half_width(OBJECTION_ERROR), self.tolerance):
+            signs.append(slow)
+        return [SIGN_REACH * each.value for each in signs]
+
+    @property
     def horizon_us(self) -> int:
         """How long carry-over is allowed for."""
         return round(self.launch.horizon * self.launch.block_us)
 
     @property
     def longest_stay_us(self) -> int:
-        return self.launch.settling.longest_stay * self.launch.block_us
+        return self.launch.fleet.longest_stay * self.launch.block_us
 
     @property
     def covers_us(self) -> int | None:
         """The time on treatment after which the effect is known."""
         if self.table.settles_in_washout:
-            return self.launch.settling.usual_longest_stay * self.launch.block_us
+            return self.launch.fleet.usual_longest_stay * self.launch.block_us
         if not self.settled:
             return None
         return self.longest_stay_us if self.settled.late else self.horizon_us
@@ -87,7 +109,8 @@ class Biases:
             if not (sign := self.launch.sign_of_carry_over):
                 return untested
             missed = f"No sign of carry-over, but a move of {amount(largest(sign))} could be missed."
-            return self._against_the_word(sign) or Check("long_holds", "passed", missed)
+            passed = Check("long_holds", "passed", missed)
+            return self._unless_by_chance(self._against_the_word(sign) or passed, sign)
         if not (settled := self.settled):
             return untested
         stay, horizon = format_duration(self.longest_stay_us), format_duration(self.horizon_us)
@@ -109,6 +132,15 @@ class Biases:
             "is the schedule's, and a process that restarted in it had less."
         )
         return Check("long_holds", "passed", found)
+
+    def _unless_by_chance(self, check: Check, sign: Estimate | None) -> Check:
+        """While the run goes on, a doubt costs only time. At its end, it must not undo the user's word."""
+        if not (sign and check.status == "failed" and self.table.settles_in_washout):
+            return check
+        if self.table.stage == "running" or abs(sign.value) > sign.half_width(BEYOND_CHANCE):
+            return check
+        finding = f"The effect may go on moving after the washout, by {shown(sign)}. That could be chance."
+        return Check(check.name, "passed", finding, bears=True)
 
     def _against_the_word(self, sign: Estimate) -> Check | None:
         found = f"The effect goes on moving, by {shown(sign)} or more, so `settles_within` is wrong."

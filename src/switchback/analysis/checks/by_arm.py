@@ -6,8 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import bdtrc
 
-from switchback.analysis.intervals import Estimate, from_totals, norm
-from switchback.analysis.table import HOLD_PARTS, NO_ARM, Flags, Floats, Integers, Schedule, ratio
+from switchback.analysis.checks.shifts import SHIFT_ERROR, shifts_as_good
+from switchback.analysis.estimates.intervals import Estimate, from_totals, norm
+from switchback.analysis.inputs.table import HOLD_PARTS, NO_ARM, Flags, Floats, Integers, Schedule, ratio
 from switchback.wire.stamp import Arm
 
 ONE_SIDED_RATIO = 3
@@ -33,14 +34,17 @@ class Lean(NamedTuple):
     @classmethod
     def of(cls, schedule: Schedule, events: Floats | Flags, arm: Arm, by_moment: bool = False) -> "Lean":
         """With `by_moment`, it counts the blocks of time instead."""
-        signs = (schedule.arms == arm) * 1.0 - (schedule.arms == 1 - arm)
-        net = (signs * events).sum(axis=0) if by_moment else _by_toss(schedule, signs * events)
-        return cls(int((net > 0).sum()), int((net < 0).sum()))
+        signs = _signs(schedule, arm)
+        if by_moment:
+            net = np.sign((signs * events).sum(axis=0)) * np.abs(signs).max(axis=0)
+        else:
+            net = np.sign(_by_toss(schedule, signs * events))
+        return cls(round(net[net > 0].sum()), round(-net[net < 0].sum()))
 
     @classmethod
     def in_clusters(cls, schedule: Schedule, events: Floats, arm: Arm) -> list[int]:
         """The rows of those that lean by themselves, though the others' events may drown that."""
-        signs = (schedule.arms == arm) * 1.0 - (schedule.arms == 1 - arm)
+        signs = _signs(schedule, arm)
         rows, spans, found = np.flatnonzero(events.any(axis=1)).tolist(), _spans(schedule), []
         for row in rows:
             net = np.bincount(
@@ -102,6 +106,22 @@ def gap_by_arm(schedule: Schedule, shares: Floats, weights: Floats) -> Estimate 
     # In a round, one accident can take all that are on one arm. That is many tosses, but one moment.
     by_block = ratio(signed - gap.value * weights, roots[units]).sum(axis=0) / roots.sum()
     return gap.at_least(max(norm(by_block.reshape(-1, 2).sum(axis=1)), 1e-12))
+
+
+def follows_flips(schedule: Schedule, events: Floats, arm: Arm) -> bool:
+    """Whether they come in the blocks that flip to this arm, where a steady rate of others may drown them."""
+    flips = np.diff(1 * (schedule.arms == arm), prepend=int(arm == Arm.CONTROL)) > 0
+    if np.count_nonzero((events * flips).any(axis=0)) < ONE_SIDED_LEAD:
+        return False
+    return shifts_as_good(np.sqrt(events), flips[None]) <= SHIFT_ERROR
+
+
+def _signs(schedule: Schedule, arm: Arm) -> Floats:
+    """1 under this arm and -1 under the other, but less in a hold that is longer than its partner."""
+    signs = (schedule.arms == arm) * 1.0 - (schedule.arms == 1 - arm)
+    for each in schedule.rounds:
+        signs[:, each.start : each.start + each.hold] *= each.holds[1] / each.hold
+    return np.asarray(signs)
 
 
 def _spans(schedule: Schedule) -> Integers | None:

@@ -5,14 +5,16 @@ matter which arm ran before. Carry-over much slower than a block escapes both, b
 nearly the same state. `launch` measures that.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
-from switchback.analysis.contrast import mean_of_others
-from switchback.analysis.headline import amount, signed
-from switchback.analysis.intervals import Estimate
-from switchback.analysis.measure import Measure
+from switchback.analysis.estimates.contrast import mean_of_others
+from switchback.analysis.estimates.intervals import Estimate
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.inputs.table import NO_ARM
 from switchback.analysis.report import Check
-from switchback.analysis.table import NO_ARM
+from switchback.analysis.verdicts.headline import amount, signed
 
 SLICES_ERROR = 0.015
 PREVIOUS_ARM_ERROR = 0.01
@@ -24,13 +26,16 @@ _LENGTHEN = (
 )
 
 
-def check_slices(measure: Measure) -> Check:
+class Tested(NamedTuple):
+    check: Check
+    sign: Estimate | None = None
+    """How far the effect moves as it settles."""
+
+
+def check_slices(measure: Measure) -> Tested:
     if not (edges := measure.edges):
-        return Check(
-            "carry_over",
-            "untested",
-            "With one slice after the washout, carry-over inside a block went untested.",
-        )
+        finding = "With one slice after the washout, carry-over inside a block went untested."
+        return Tested(Check("carry_over", "untested", finding))
     drift = measure.contrast.compare(edges.late - edges.early)
     drift = drift.at_least(measure.contrast.rounding(measure.values))
     finding = (
@@ -38,17 +43,16 @@ def check_slices(measure: Measure) -> Check:
         f"{shown(drift)} from the first third of the kept window to the last."
     )
     if failure := measure.judge("carry_over", drift, SLICES_ERROR, measure.tolerance, finding, _LENGTHEN):
-        return failure
-    if largest(drift) < measure.tolerance:
-        return Check("carry_over", "passed", "The effect has settled by the end of the washout.")
-    return Check(
-        "carry_over",
-        "passed",
-        f"No sign of carry-over after the washout, but a drift of {amount(largest(drift))} could be missed.",
+        return Tested(failure, drift)
+    finding = (
+        f"No sign of carry-over after the washout, but a drift of {amount(largest(drift))} could be missed."
     )
+    if largest(drift) < measure.tolerance:
+        finding = "The effect has settled by the end of the washout."
+    return Tested(Check("carry_over", "passed", finding), drift)
 
 
-def check_previous_arm(measure: Measure) -> Check:
+def check_previous_arm(measure: Measure) -> Tested:
     contrast, arms = measure.contrast, measure.table.schedule.arms
     before = np.pad(arms[:, :-1], ((0, 0), (1, 0)), constant_values=NO_ARM)
     flipped = np.where(before == NO_ARM, 0.0, np.where(before == arms, -1.0, 1.0))
@@ -68,9 +72,9 @@ def check_previous_arm(measure: Measure) -> Check:
         "Carry-over reaches from one block into the next: the effect differs by "
         f"{shown(gap)} when the block before ran the other arm."
     )
-    return measure.judge(
-        "previous_arm", gap, PREVIOUS_ARM_ERROR, measure.tolerance, finding, _LENGTHEN
-    ) or Check("previous_arm", "passed", "No sign that the effect depends on the arm of the block before.")
+    failure = measure.judge("previous_arm", gap, PREVIOUS_ARM_ERROR, measure.tolerance, finding, _LENGTHEN)
+    finding = "No sign that the effect depends on the arm of the block before."
+    return Tested(failure or Check("previous_arm", "passed", finding), gap.times(-1))
 
 
 def shown(estimate: Estimate) -> str:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from switchback.analysis.checks.absent import harm_of
 from switchback.analysis.checks.blind_spots import unwatched_blocks
-from switchback.analysis.checks.by_arm import CLUSTERS_ERROR, Lean, gap_by_arm
+from switchback.analysis.checks.by_arm import CLUSTERS_ERROR, Lean, follows_flips, gap_by_arm
 from switchback.analysis.checks.loss_under_load import Hidden, LossUnderLoad, Outages
 from switchback.analysis.checks.outlasting import CLEAR, check_outlasting
 from switchback.analysis.checks.recorded import (
@@ -25,15 +25,16 @@ from switchback.analysis.checks.recorded import (
     is_change_of_mix,
 )
 from switchback.analysis.checks.silent_holds import QUIET_COUNT, check_silent_holds
+from switchback.analysis.checks.syncs import harmless_syncs
 from switchback.analysis.checks.traffic import check_traffic, harmless_share
 from switchback.analysis.checks.uncounted import check_uncounted
 from switchback.analysis.checks.unrecorded import INVALID_STEP, check_invalid, check_unrecorded
-from switchback.analysis.headline import amount
-from switchback.analysis.intervals import Estimate, from_totals
-from switchback.analysis.measure import TOLERANCE, Measure
-from switchback.analysis.moments import bunched
+from switchback.analysis.estimates.intervals import Estimate, from_totals
+from switchback.analysis.estimates.measure import TOLERANCE, Measure
+from switchback.analysis.inputs.moments import bunched
+from switchback.analysis.inputs.table import NO_ARM, Flags, Floats, ratio
 from switchback.analysis.report import Check, Interval, Verdict
-from switchback.analysis.table import NO_ARM, Flags, Floats, ratio
+from switchback.analysis.verdicts.headline import amount
 from switchback.wire.stamp import Arm
 
 BLOCKS_ERROR = 0.01
@@ -55,9 +56,12 @@ _FIX_LOSS = "Find what loses the data, fix it, and run the experiment again."
 class DataLoss:
     """Works with too few pairs as well, since loss may be why there are too few."""
 
-    def __init__(self, measure: Measure, ahead: Arm = Arm.TREATMENT) -> None:
-        """Control is `ahead` only if the numbers say `worse`, so that nothing can ship."""
-        self._ahead = ahead
+    def __init__(self, measure: Measure, ahead: Arm = Arm.TREATMENT, excusable: Flags | bool = True) -> None:
+        """Control is `ahead` only if the numbers say `worse`, so that nothing can ship.
+
+        A sync can be harmless only in the `excusable` blocks.
+        """
+        self._ahead, self._excusable = ahead, excusable
         self._measure, table = measure, measure.table
         self._schedule = schedule = table.schedule
         requests = measure.confirmed + measure.excluded
@@ -169,11 +173,15 @@ class DataLoss:
     def hidden_in_treatment(self, primary: "DataLoss", control: float | None = None) -> list[Hidden]:
         """The harm that treatment's outages could hide. The `primary` metric shows strain for all."""
         found = []
-        for loss in dict.fromkeys((primary, self)):
+        for loss in dict.fromkeys((primary._excusing_only(self._synced), self)):
             if hidden := loss._strained_treatment:
                 found.append(hidden._replace(harm=self._under_load.disaster(self._reach)))
         found += filter(None, [self._one_sided_outages(Arm.TREATMENT)])
         return [each._replace(harm=each.harm / self._to_mean(control)) for each in found]
+
+    def _excusing_only(self, synced: Floats) -> "DataLoss":
+        """Requests that fail at once look well by their latency, so each metric judges a sync for itself."""
+        return self if (self._synced <= synced).all() else DataLoss(self._measure, self._ahead, synced > 0)
 
     @cached_property
     def _strained_treatment(self) -> Hidden | None:
@@ -186,8 +194,24 @@ class DataLoss:
 
     @cached_property
     def _outages(self) -> Outages:
-        seen = self._measure.contrast.seen
-        return Outages(self._schedule, self._lost + seen * (1 - (1 - self._missing) * (1 - self._left_out)))
+        measure, unseen, synced = self._measure, self._unseen, self._synced
+        if synced.any():
+            rest = ratio(measure.excluded - synced, measure.confirmed + measure.excluded)
+            missing = 0 if measure.table.missing is None else measure.table.missing
+            unseen = np.where(synced > 0, 1 - (1 - missing) * (1 - rest) * (1 - self._invalid), unseen)
+        return Outages(self._schedule, unseen)
+
+    @cached_property
+    def _synced(self) -> Floats:
+        measure = self._measure
+        if measure.table.overwritten is None or not measure.table.overwritten.any():
+            return 0 * measure.counts
+        return harmless_syncs(measure, self._reach) * self._excusable
+
+    @cached_property
+    def _unseen(self) -> Floats:
+        in_part = 1 - (1 - self._missing) * (1 - self._left_out)
+        return np.asarray(self._lost + self._measure.contrast.seen * in_part)
 
     @cached_property
     def _under_load(self) -> LossUnderLoad:
@@ -201,12 +225,12 @@ class DataLoss:
         return reach if self._schedule.paired else reach / 2
 
     @cached_property
-    def _unseen(self) -> tuple[float, float]:
+    def _unseen_in_all(self) -> tuple[float, float]:
         """The share of the data that no estimate counts, and the effect that its lean could hide.
 
         At worst, one arm lost its extremes, as many as could go unnoticed.
         """
-        unseen = self._outages.unseen
+        unseen = self._unseen
         gap = gap_by_arm(self._schedule, unseen, self._traffic[:, None]) or Estimate(0.0, 0.0, 1)
         unlabelled = self._share(self._unlabelled_lost * 1.0)
         if self._schedule.paired:
@@ -216,11 +240,11 @@ class DataLoss:
     @property
     def least_standing_effect(self) -> float:
         """The smallest estimate that passes `hidden_effect`."""
-        share, by_lean = self._unseen
+        share, by_lean = self._unseen_in_all
         return by_lean / (1 - 2 * share) if share < 0.5 else math.inf
 
     def _hidden_effect(self, effect: float, room: float) -> Check:
-        share, by_lean = self._unseen
+        share, by_lean = self._unseen_in_all
         if not share:
             return Check("hidden_effect", "passed", "Nothing was lost that could hide an effect.")
         bound = by_lean + 2 * share * effect  # What was not seen may have had the opposite effect.
@@ -291,6 +315,8 @@ class DataLoss:
         schedule, clusters = self._schedule, self._measure.table.clusters
         if Lean.of(schedule, deaths, arm).one_sided or Lean.of_surges(schedule, deaths, arm).one_sided:
             return f"Nodes die mostly under {arm.label}. {self._death_counts(deaths)}"
+        if follows_flips(schedule, deaths, arm):
+            return f"Nodes die when their cluster flips to {arm.label}. {self._death_counts(deaths)}"
         if not (rows := Lean.in_clusters(schedule, deaths, arm)):
             return ""
         row = rows[0]
@@ -384,7 +410,16 @@ class DataLoss:
         share = min(float((off_arm * counted).sum() / requests), 1.0) if requests else 0.0
         finding = f"Unconfirmed or late nodes may have run the other arm on {share:.2%} of a block's requests"
         if DILUTION * share <= TOLERANCE:
-            return Check("contamination", "passed", f"{finding}.")
+            rewritten = 0 * off_arm if measure.table.rewritten is None else measure.table.rewritten
+            assumed = float(ratio((rewritten * counted).sum(), requests))
+            if DILUTION * (share + assumed) <= TOLERANCE:
+                return Check("contamination", "passed", f"{finding}.")
+            finding = (
+                f"{assumed / 2:.2%} of requests were excluded since something else wrote a target's "
+                "configuration between two readings of its arm. This assumes that it did not change the "
+                "setting and put it back."
+            )
+            return Check("contamination", "passed", finding, bears=True)
         return Check(
             "contamination",
             "failed",

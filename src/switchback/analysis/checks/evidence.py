@@ -1,43 +1,48 @@
 """The check `launch`: in words, what is known about a full launch, and what would settle the rest."""
 
-from switchback.analysis.answer import Answer
 from switchback.analysis.checks.biases import Biases, spell_found
 from switchback.analysis.checks.carry_over import shown
-from switchback.analysis.headline import signed
+from switchback.analysis.checks.rare_harm import check_rare_harm
+from switchback.analysis.estimates.answer import Answer
 from switchback.analysis.report import Check, MetricResult
-from switchback.analysis.rule import decide, is_large_regression
+from switchback.analysis.verdicts.headline import signed
+from switchback.analysis.verdicts.rule import decide, is_large_regression, verdict_of
 from switchback.schedule.durations import format_duration
 
 _SETTLES = "If you know how soon the change settles, say so with `settles_within` (or --settles-within)."
 
 
 def explain(answer: Answer, row: MetricResult) -> Check | None:
-    """None if not even the likeliest answer would give a verdict."""
+    """None if neither the short run nor the likeliest answer would give a verdict."""
     table, launch = answer.biases.table, row.launch
     known = f"Only the short-run effect is known, which is {shown(answer.short)}."
     if is_large_regression(row):
         finding = "So large a loss in the short run is `worse`, whatever a launch would settle to."
         return Check("launch", "passed", finding, bears=True)
-    if decide(row.likeliest, row) == "undecided":
+    if {decide(row.short_blocks, row), decide(row.likeliest, row), verdict_of(row)} == {"undecided"}:
         return None
     if launch.low is None or launch.high is None:
         why, step = _blind_spot(answer.biases)
         return Check("launch", "suspect", f"{known} {why}", step)
     reach = f"from {signed(launch.low)} to {signed(launch.high)}"
-    if decide(row.interval, row) == "undecided":
+    if decide(row.interval, row) == "undecided" == verdict_of(row):
         finding = f"Once a full launch has settled, it could be anywhere {reach}."
-        if answer.settled and answer.settled.spell:
-            finding = f"{spell_found(answer.settled.spell)} {finding}"
+        if answer.settled and (spell := answer.settled.spell):
+            finding = f"{spell_found(spell)} {finding}"
             step = "Find out what happened late in the holds. If it was an incident, you can set it aside."
             return Check("launch", "suspect", finding, step)
         step = _SETTLES if table.settles_within_us is None else "Give it more time."
         return Check("launch", "suspect", finding if answer.from_holds else f"{known} {finding}", step)
+    if answer.look.of_primary and verdict_of(row) != "worse" and (too_soon := check_rare_harm(table)):
+        return too_soon
     finding = f"Once a full launch has settled, its effect is likely to be {reach}."
     if table.settles_within_us is not None:
         within = format_duration(table.settles_within_us)
         finding = (
             f"This rests on your word in `settles_within`: the change is taken to settle within {within}."
         )
+    if table.schedule.sides is not None:
+        finding += ' This rests on your word in `coin = "matched"`, that the change acts on nothing shared.'
     return Check("launch", "passed", finding, bears=True)
 
 

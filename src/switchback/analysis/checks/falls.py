@@ -10,8 +10,8 @@ from switchback.analysis.checks.absent import LARGE_SHIFT
 from switchback.analysis.checks.loss_under_load import LEAST_SHARE
 from switchback.analysis.checks.stays import LEAST_WINDOW, SHORT_STAY, WINDOW_SHARE, time_before, window_of
 from switchback.analysis.checks.usual import medians, phases_of, usual_counts
-from switchback.analysis.measure import Measure
-from switchback.analysis.table import ASSUMED_BLOCK_US, NO_ARM, Flags, Floats, Integers, ratio
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.inputs.table import ASSUMED_BLOCK_US, NO_ARM, Flags, Floats, Integers, ratio
 from switchback.schedule.durations import UNITS_US
 from switchback.wire.stamp import Arm
 

@@ -14,10 +14,10 @@ from typing import NamedTuple
 import numpy as np
 
 from switchback.analysis.checks.by_arm import Lean
-from switchback.analysis.headline import amount
-from switchback.analysis.measure import GUARDRAILS_SHARE, Measure
+from switchback.analysis.estimates.measure import GUARDRAILS_SHARE, Measure
+from switchback.analysis.inputs.table import Flags, Floats, Schedule, ratio
 from switchback.analysis.report import Check
-from switchback.analysis.table import Flags, Floats, Schedule, ratio
+from switchback.analysis.verdicts.headline import amount
 from switchback.wire.stamp import Arm
 
 SILENCED = 0.25
@@ -78,6 +78,10 @@ class Outages:
         together = self.onsets & (other & self.onsets).any(axis=0)
         return self.blocks & ~self._touching(other | together)
 
+    def first_of(self, blocks: Flags) -> Flags:
+        """The first block of each outage that has any of these."""
+        return self.onsets & self._touching(blocks)
+
     def _touching(self, blocks: Flags) -> Flags:
         return self.blocks & np.isin(self._numbers, self._numbers[blocks])
 
@@ -89,9 +93,13 @@ class LossUnderLoad:
         self._blocks, unseen = outages.blocks, outages.unseen
         self._known = measure.contrast.seen & ~self._blocks
         usual = ratio(measure.counts.sum(axis=1), measure.contrast.seen.sum(axis=1) * 1.0)
-        self._load = self._around(measure.counts, usual[:, None])
+        self._load = around(measure.counts, self._known, usual[:, None])
         hidden = np.maximum(unseen, unlabelled) * self._load
-        self._shares = hidden / ((measure.counts + hidden).sum() / 2)
+        requests, arms = measure.counts + hidden, measure.table.schedule.arms
+        treatment, control = (requests[arms == arm].sum() for arm in (1, 0))
+        self._shares = ratio(
+            hidden, np.select([arms == 1, arms == 0], [treatment, control], requests.sum() / 2)
+        )
         """Of one arm's requests."""
 
     def check(self, arms: tuple[Arm, ...], edge: float, reach: float) -> Check | None:
@@ -108,7 +116,7 @@ class LossUnderLoad:
     def hidden(self, arm: Arm, reach: float) -> Hidden | None:
         """None unless this arm seems to break under strain."""
         suspects = self._suspects(self._outages.only_in(arm), self._lost(Arm(1 - arm)))
-        if self._shares[_starts(suspects)].sum() < LEAST_SHARE:
+        if self._shares[self._outages.first_of(suspects)].sum() < LEAST_SHARE:
             return None
         # The tosses may have spared this arm more such moments than they showed: two standard errors.
         shares = self._shares[suspects]
@@ -172,7 +180,7 @@ class LossUnderLoad:
         """By block: the share of its cluster's blocks whose surroundings were at least as bad."""
         measure, contrast = self._measure, self._measure.contrast
         left = contrast.without_arms(measure.values, contrast.differences(measure.values))
-        badness = self._around(left if measure.series.metric.better == "lower" else -left, 0.0)
+        badness = around(left if measure.series.metric.better == "lower" else -left, self._known, 0.0)
         ranks = np.ones_like(badness)
         for row in np.flatnonzero(self._blocks.any(axis=1)):
             ran = contrast.seen[row] | self._blocks[row]
@@ -180,13 +188,13 @@ class LossUnderLoad:
             ranks[row, ran] = _ranks(np.minimum(by_metric, LOAD_DISCOUNT * by_load))
         return ranks
 
-    def _around(self, values: Floats, otherwise: Floats | float) -> Floats:
-        """By block: the mean of its known neighbours, if it has any. Its own value plays no part."""
-        totals, weights = (
-            np.apply_along_axis(np.convolve, 1, each, _NEARBY, "same")
-            for each in (values * self._known, self._known)
-        )
-        return np.where(weights > 0, ratio(totals, weights), otherwise)
+
+def around(values: Floats, known: Flags, otherwise: Floats | float) -> Floats:
+    """By block: the mean of its known neighbours, if it has any. Its own value plays no part."""
+    totals, weights = (
+        np.apply_along_axis(np.convolve, 1, each, _NEARBY, "same") for each in (values * known, known)
+    )
+    return np.where(weights > 0, ratio(totals, weights), otherwise)
 
 
 def disaster(measure: Measure) -> float:

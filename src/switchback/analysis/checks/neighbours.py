@@ -2,10 +2,10 @@
 
 from collections.abc import Iterable
 
-from switchback.analysis.answer import Answer
+from switchback.analysis.estimates.answer import Answer
+from switchback.analysis.inputs.table import Table
 from switchback.analysis.report import Check, MetricResult
-from switchback.analysis.rule import guard_of, verdict_of
-from switchback.analysis.table import Table
+from switchback.analysis.verdicts.rule import guard_of, verdict_of
 from switchback.wire.stamp import Arm
 
 _NAMED = 5
@@ -23,7 +23,7 @@ def check_neighbours(answer: Answer, row: MetricResult, alone: MetricResult) -> 
     )
     lost_its_bound = row.launch.low is None and alone.launch.low is not None
     if standing in ("undecided", "unproven") and (standing != otherwise or lost_its_bound):
-        names = _named([*answer.neighbours, *_most_alike(table)])
+        names = _named(table, [*answer.neighbours, *_most_alike(table)])
         elsewhere = any(each.elsewhere and each.name in answer.neighbours for each in table.neighbours)
         where = "through something that their clusters share" if elsewhere else "on the same clusters"
         finding = f"Its effect on {row.name} cannot be told from that of {names}, {where}."
@@ -31,7 +31,7 @@ def check_neighbours(answer: Answer, row: MetricResult, alone: MetricResult) -> 
         return Check("neighbours", table.doubt, finding, _WAIT if table.running else step)
     if not answer.neighbours:
         return None
-    finding = f"The answer allows for {_named(answer.neighbours)}, whose arms may move {row.name} too."
+    finding = f"The answer allows for {_named(table, answer.neighbours)}, whose arms may move {row.name} too."
     return Check("neighbours", "passed", finding, bears=True)
 
 
@@ -42,7 +42,9 @@ def _most_alike(table: Table) -> list[str]:
     return [name for name, _ in ranked]
 
 
-def _named(names: Iterable[str]) -> str:
-    distinct = list(dict.fromkeys(names))
-    more = f" and {len(distinct) - _NAMED} more" if len(distinct) > _NAMED else ""
-    return f"the experiment{'s' * (len(distinct) > 1)} {', '.join(distinct[:_NAMED])}{more}"
+def _named(table: Table, names: Iterable[str]) -> str:
+    distinct, hidden = dict.fromkeys(names), {each.name for each in table.neighbours if each.hidden}
+    if not (shown := [name for name in distinct if name not in hidden][:_NAMED]):
+        return "another team's experiment" if len(distinct) == 1 else "experiments of other teams"
+    more = f" and {len(distinct) - len(shown)} more" if len(distinct) > len(shown) else ""
+    return f"the experiment{'s' * (len(distinct) > 1)} {', '.join(shown)}{more}"

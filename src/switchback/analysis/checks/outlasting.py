@@ -7,7 +7,8 @@ the requests of that block's own guard window, and they count as far as the arms
 Seals before format 5 do not say which arm that was. A verdict must then stand whichever began those that end
 after the washout, and those that end in it are charged to the block before. Such totals also hold what else a
 flip excludes, such as a cold start. Their number does not. So where clearly more requests outlast one arm,
-nothing in the other arm's totals excuses it.
+nothing in the other arm's totals excuses it. A flip to treatment may add to the number by a cold start, so
+control is charged no more there than where nothing flips.
 """
 
 import math
@@ -17,11 +18,11 @@ from dataclasses import replace
 import numpy as np
 
 from switchback.analysis.checks.by_arm import Lean
-from switchback.analysis.headline import amount
-from switchback.analysis.intervals import norm
-from switchback.analysis.measure import Measure
+from switchback.analysis.estimates.intervals import norm
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.inputs.table import Flags, Floats, next_block, ratio
 from switchback.analysis.report import Check, MetricResult
-from switchback.analysis.table import Floats, next_block, ratio
+from switchback.analysis.verdicts.headline import amount
 from switchback.wire.stamp import Arm
 
 NAME = "outlasting"
@@ -115,10 +116,28 @@ def _surplus(measure: Measure, arm: Arm) -> float:
     if counts is None or not counts.any():
         return 0.0
     counts, own = counts * (requests > 0), measure.table.schedule.arms == arm
+    if arm == Arm.TREATMENT:
+        counts = _without_treatment_s_starts(measure, counts)
     excess, error = _excess(measure, counts, arm)
     total = float(counts[own].sum())
     clear = excess > max(CLEARLY_MORE * max(error, math.sqrt(total)), MORE * (total - excess))
     return excess / float(requests[own].sum()) if clear else 0.0
+
+
+def _without_treatment_s_starts(measure: Measure, counts: Floats) -> Floats:
+    """Where a seal gives no arm, only the usual number at a flip to treatment are surely control's."""
+    if not measure.series.carried:
+        return counts
+    requests, arms = _requests(measure), measure.table.schedule.arms
+    control, flips = arms == Arm.CONTROL, _ended_by_a_flip(measure)
+    usual = requests * ratio(counts[control & ~flips].sum(), requests[control & ~flips].sum())
+    untold = next_block(measure.series.carried.counts)
+    return np.asarray(counts - (control & flips) * np.clip(counts - usual, 0, untold))
+
+
+def _ended_by_a_flip(measure: Measure) -> Flags:
+    arms = measure.table.schedule.arms
+    return np.asarray(np.diff(arms, axis=1, append=arms[:, -1:]) != 0)
 
 
 def _beyond_chance(measure: Measure, totals: Floats, arm: Arm) -> bool:
@@ -132,7 +151,7 @@ def _excess(measure: Measure, totals: Floats, arm: Arm) -> tuple[float, float]:
     A hold's all end at once. Such spikes must not be their own error, so that comes from the other arm.
     """
     requests, arms = _requests(measure), measure.table.schedule.arms
-    other, flips = arms == 1 - arm, np.diff(arms, axis=1, append=arms[:, -1:]) != 0
+    other, flips = arms == 1 - arm, _ended_by_a_flip(measure)
     left = totals.astype(np.float64)
     for kind in (flips, ~flips):
         like = other & kind if requests[other & kind].any() else other

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 from switchback.analysis.checks.absent import LARGE_SHIFT, bearable_share
 from switchback.analysis.checks.by_arm import gap_by_arm
 from switchback.analysis.checks.traffic import TRAFFIC_ERROR, harmless_shift
-from switchback.analysis.intervals import MIN_PAIRS, Estimate
-from switchback.analysis.measure import Measure
+from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.inputs.table import Floats, over_slices, ratio
 from switchback.analysis.report import Check
-from switchback.analysis.table import Floats, over_slices, ratio
 from switchback.wire.stamp import Arm
 
 EVERYWHERE = "recorded_everywhere"
@@ -106,6 +106,8 @@ def _are_among_the_others(measure: Measure, arm: Arm, times: float) -> bool:
 
 def check_recorded_everywhere(measure: Measure) -> Check | None:
     """None unless clusters with enough traffic to matter served requests, and hardly ever recorded it."""
+    if measure.series.metric.implied:
+        return None  # It guards wherever it is recorded.
     table, requests, values = measure.table, measure.confirmed, _values(measure)
     measured, served = (
         (each.reshape(len(each), -1, 2) > 0).any(axis=2).sum(axis=1) for each in (values, requests)

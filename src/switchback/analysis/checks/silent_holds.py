@@ -7,22 +7,38 @@ Where nodes count their requests, fewer measurements are only less traffic, unle
 few hung requests can take every worker, and the requests that then never begin are in no count.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from switchback.analysis.checks.absent import LARGE_SHIFT
+from switchback.analysis.checks.by_arm import ONE_SIDED_RATIO
 from switchback.analysis.checks.falls import find_fall
 from switchback.analysis.checks.loss_under_load import LEAST_SHARE, Outages
-from switchback.analysis.checks.stays import SHORT_STAY, never_served, stays, time_before, unsurvived
+from switchback.analysis.checks.shifts import SHIFT_ERROR, shifts_as_good
+from switchback.analysis.checks.stays import (
+    SHORT_STAY,
+    never_served,
+    stays,
+    time_before,
+    unsurvived,
+    window_of,
+)
 from switchback.analysis.checks.usual import usual_counts
-from switchback.analysis.measure import Measure
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.inputs.table import ASSUMED_BLOCK_US, Flags, Floats, Integers, Table, ratio
 from switchback.analysis.report import Check
-from switchback.analysis.table import ASSUMED_BLOCK_US, Flags, Floats, Integers, Table, ratio
 from switchback.wire.stamp import Arm
 
 LULL = 0.25
 """Of the usual measurements."""
 USUAL_DEATHS = 0.995
 """Of a cluster's blocks, with none counted under treatment. So one in a hundred of control's has more."""
+HABIT_LULLS, HABIT_TIMES = 4, 4
+"""A cluster with so many lulls may have one in a hold that is so many times as long as under control,
+and longer by up to a window of `stays`."""
+TIMES = 48
+"""So many times on treatment are tried as the one at which silences begin."""
 QUIET_COUNT = 10
 """With fewer measurements in a block, an empty one is no surprise."""
 _UNCOUNTED = (
@@ -65,22 +81,96 @@ def _hung_or_died(table: Table) -> Flags:
     return np.asarray((deaths > usual) | (unrecorded > deaths * in_flight))
 
 
-def _in_clusters(measure: Measure, outages: Outages, stay: Integers, unexplained: Flags) -> str:
-    table, counts, found = measure.table, measure.counts, {}
-    low = outages.blocks | (counts < LULL * counts.max(axis=1, keepdims=True))
-    for row in np.flatnonzero((low & (stay > SHORT_STAY)).sum(axis=1) > 1).tolist():
-        known = _since_the_first(table, counts[row])
-        lost = outages.blocks[row] & (counts[row] > 0 if table.confirmed is None else _named(measure, row))
-        lulls, busy = _lulls(table, counts[row], stay[row], lost)
-        idle = _idle(measure, row, lulls, unexplained[row]) & ~lost
-        control = table.schedule.arms[row] == Arm.CONTROL
-        idle |= _like_control(lulls & ~idle & ~lost, busy, control) & ~_after(
-            lulls, _beyond_control(table, row)
+class _Silence(NamedTuple):
+    """One cluster's, by block."""
+
+    stay: Integers
+    failed: Flags
+    idle: Flags
+    alive: Flags
+    lulls: Flags
+    """Of the failed blocks, those that no seal names as lost."""
+    troubled: Flags
+    """Of the lulls, those that came with more deaths or unrecorded requests than control ever had."""
+    lengths: Integers
+    """Of the stretch of failed blocks that each is in."""
+
+    def time(self, excused: Flags | np.bool_ = np.False_) -> int:
+        """The first time on treatment that it did not come through, or 0."""
+        failed = self.failed & ~excused
+        return unsurvived(self.stay, failed, self.alive) or never_served(
+            self.stay, self.idle | self.failed, self.alive
         )
-        silent, alive = (lost | lulls) & known & ~idle, known & ~lost & ~lulls
-        if time := unsurvived(stay[row], silent, alive) or never_served(stay[row], idle | silent, alive):
-            found[row] = time
+
+    @property
+    def habit(self) -> int:
+        """The length of lull that it has under control too. One or two incidents make no habit."""
+        numbers = _numbers(self.lulls)
+        lengths = np.bincount(numbers, self.lulls, minlength=HABIT_LULLS)
+        onsets = self.lulls & (self.stay == 0) & ~np.append(False, self.lulls[:-1])
+        return int(min(lengths[numbers[onsets]].max(initial=0), np.sort(lengths)[-HABIT_LULLS]))
+
+
+def _silence(measure: Measure, row: int, outages: Outages, stay: Integers, unexplained: Flags) -> _Silence:
+    table, counts = measure.table, measure.counts[row]
+    known = _since_the_first(table, counts)
+    lost = outages.blocks[row] & (counts > 0 if table.confirmed is None else _named(measure, row))
+    lulls, busy = _lulls(table, counts, stay, lost)
+    idle = _idle(measure, row, lulls, unexplained) & ~lost
+    failed = (lost | lulls) & known & ~idle
+    alive, troubled = known & ~lost & ~lulls, _after(lulls, _beyond_control(table, row))
+    return _Silence(stay, failed, idle, alive, failed & ~lost, troubled, _lengths(failed, busy))
+
+
+def _not_accidents(silences: dict[int, _Silence], traffic: Floats) -> dict[int, int]:
+    """By cluster, the time on treatment that it did not come through.
+
+    Silences that line up with the schedule, or come in every stay, are never accidents. Otherwise a lull is
+    one if it is like a habit. So is a silence that clusters on control had too. Any other outage has
+    the data of a crash, even if it healed, so only the user can call it an accident, by setting it aside.
+    """
+    found = {row: time for row, each in silences.items() if (time := each.time())}
+    # Among clusters with a habit, those that were found are the ones that line up best by chance.
+    tested = [row for row, each in silences.items() if row in found or each.habit]
+    if not found or _line_up([silences[row] for row in tested], traffic[tested]):
+        return found
+    habit = max(each.habit for each in silences.values())
+    treated, untreated = (
+        sum(
+            traffic[row] * ((each.failed | each.idle) & ((each.stay > 0) == on))
+            for row, each in silences.items()
+        )
+        for on in (True, False)
+    )
+    excused = {
+        row: each.lulls
+        & ~each.troubled
+        & (each.lengths <= min(HABIT_TIMES * habit, habit + window_of(each.stay)) * bool(each.habit))
+        | (ONE_SIDED_RATIO * untreated > treated)
+        for row, each in silences.items()
+        if row in found
+    }
+    return {row: time for row in found if (time := silences[row].time(excused[row]))}
+
+
+def _line_up(silences: list[_Silence], traffic: Floats) -> bool:
+    """With the rest of every stay from some time on."""
+    stays, kinds = np.unique([each.stay for each in silences], axis=0, return_inverse=True)
+    values = np.zeros(stays.shape)
+    np.add.at(
+        values, kinds.ravel(), traffic[:, None] * [each.failed * np.sqrt(each.lengths) for each in silences]
+    )
+    times = np.unique(np.linspace(SHORT_STAY, stays.max() - 1, TIMES).round())[:, None, None]
+    return shifts_as_good(values, stays > times) <= SHIFT_ERROR
+
+
+def _in_clusters(measure: Measure, outages: Outages, stay: Integers, unexplained: Flags) -> str:
+    table, counts = measure.table, measure.counts
+    low = outages.blocks | (counts < LULL * counts.max(axis=1, keepdims=True))
+    rows = np.flatnonzero((low & (stay > SHORT_STAY).any(axis=0)).sum(axis=1) > 1).tolist()
     traffic = ratio(counts.sum(axis=1), (counts > 0).sum(axis=1))
+    silences = {row: _silence(measure, row, outages, stay[row], unexplained[row]) for row in rows}
+    found = _not_accidents(silences, traffic)
     if not found or traffic[list(found)].sum() < LEAST_SHARE * traffic.sum():
         return ""
     row = max(found, key=traffic.__getitem__)
@@ -120,17 +210,6 @@ def _beyond_control(table: Table, row: int) -> Flags:
 def _after(lulls: Flags, trouble: Flags) -> Flags:
     """Those with trouble in them, or in the block before."""
     return _whole(lulls, trouble | np.append(False, trouble[:-1]))
-
-
-def _like_control(lulls: Flags, busy: Flags, control: Flags) -> Flags:
-    """Those that are no longer than the longest that began under control, nor than its next two together.
-
-    Where lulls have nothing to do with the arm, the coin gives the longest to control as often as not. But
-    one incident under control explains nothing.
-    """
-    own = _whole(lulls, control & ~np.append(False, lulls[:-1]))
-    next_two = np.sort(np.bincount(_numbers(own), own))[-3:-1].sum()
-    return np.asarray(lulls & (_lengths(lulls, busy) <= min(_lengths(own, busy).max(), next_two)))
 
 
 def _lengths(lulls: Flags, busy: Flags) -> Integers:

@@ -7,7 +7,7 @@ verdict needs the cluster to have come through it in most of the stays that got 
 
 import numpy as np
 
-from switchback.analysis.table import ASSUMED_BLOCK_US, NO_ARM, Flags, Integers, Table
+from switchback.analysis.inputs.table import ASSUMED_BLOCK_US, NO_ARM, Flags, Integers, Table
 from switchback.schedule.durations import format_duration
 from switchback.wire.stamp import Arm
 

@@ -7,11 +7,11 @@ move a long way inside one bucket.
 
 import numpy as np
 
-from switchback.analysis.headline import amount
-from switchback.analysis.intervals import Look, from_totals
+from switchback.analysis.estimates.intervals import Look, from_totals
+from switchback.analysis.inputs.table import Floats, Integers, ratio
 from switchback.analysis.report import Check, MetricResult
-from switchback.analysis.rule import TAIL, harm_margin_of
-from switchback.analysis.table import Floats, Integers, ratio
+from switchback.analysis.verdicts.headline import amount
+from switchback.analysis.verdicts.rule import TAIL, harm_margin_of
 from switchback.ledger.histogram import bucket_bounds
 
 NEAR = 20

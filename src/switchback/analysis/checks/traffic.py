@@ -7,11 +7,11 @@ shift fails only if it is large, or if the requests that one arm lacks could exp
 import numpy as np
 
 from switchback.analysis.checks.absent import LARGE_SHIFT, bearable_share, harm_of, room_of
-from switchback.analysis.intervals import Estimate
-from switchback.analysis.measure import Measure
-from switchback.analysis.quantiles import rank_shift
+from switchback.analysis.estimates.intervals import Estimate
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.estimates.quantiles import rank_shift
+from switchback.analysis.inputs.table import Floats, Histograms, ratio
 from switchback.analysis.report import Check
-from switchback.analysis.table import Floats, Histograms, ratio
 from switchback.wire.stamp import Arm
 
 TRAFFIC_ERROR = 0.005

@@ -9,11 +9,11 @@ repeat. A cold cache is expected in the washout, so harm there must be tenfold, 
 import numpy as np
 
 from switchback.analysis.checks.by_arm import gap_by_arm
-from switchback.analysis.headline import amount
-from switchback.analysis.measure import Measure
-from switchback.analysis.quantiles import highest_value
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.estimates.quantiles import highest_value
+from switchback.analysis.inputs.table import Floats, Totals, ratio
 from switchback.analysis.report import Check
-from switchback.analysis.table import Floats, Totals, ratio
+from switchback.analysis.verdicts.headline import amount
 from switchback.wire.stamp import Arm
 
 REPEATED_ERROR = 0.005

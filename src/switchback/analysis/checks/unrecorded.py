@@ -9,15 +9,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from switchback.analysis.absences import CLEAR_DIP
 from switchback.analysis.checks.absent import bearable_share
 from switchback.analysis.checks.by_arm import Lean, gap_by_arm
 from switchback.analysis.checks.stays import SHORT_STAY, stays, time_before, unsurvived
 from switchback.analysis.checks.traffic import TRAFFIC_ERROR
-from switchback.analysis.headline import amount
-from switchback.analysis.measure import Measure
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.inputs.absences import CLEAR_DIP
+from switchback.analysis.inputs.table import Floats, Schedule, ratio
 from switchback.analysis.report import Check
-from switchback.analysis.table import Floats, Schedule, ratio
+from switchback.analysis.verdicts.headline import amount
 from switchback.wire.stamp import Arm
 
 CLEAR_COUNT = 4

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from switchback.analysis.table import Flags, Floats, Integers
+from switchback.analysis.inputs.table import Flags, Floats, Integers
 from switchback.schedule.durations import UNITS_US
 
 GONE = 0.1

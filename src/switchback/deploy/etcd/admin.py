@@ -1,16 +1,18 @@
 """etcd's administrative calls, over its JSON gateway."""
 
-import base64
+import asyncio
 import functools
 import re
 import time
 from collections.abc import AsyncIterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Any
 
+import aiohttp
 import msgspec
 
 from switchback.deploy.bundle import Server
+from switchback.deploy.etcd.keys import BARRIER, launcher_key
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.metadata.etcd import PREFIX
@@ -22,14 +24,8 @@ TIMEOUT_S = 3.0
 RECOVERED = "recovered-at/"
 """Begins the key that each recovery leaves. Its date follows twice, so that damage shows."""
 _UNSETTLED_VERSION = "3.0.0"
-
-
-def _key(name: str) -> str:
-    return base64.b64encode(f"switchback-launcher/1/{name}".encode()).decode()
-
-
-BARRIER = {"key": _key("barrier")}
-"""Deleting an absent key changes nothing, and is allowed even when the quota is full."""
+_HANGS_UP_WITHIN_S = 20.0
+"""etcd gives a blocked write 5 s, and then its farewell as long."""
 EVERY_KEY = b"\0", b"\0"
 
 
@@ -101,14 +97,14 @@ class EtcdAdmin:
     async def mark_recovered(self, via: Server) -> None:
         """See `landmarks`."""
         date = f"{time.time_ns() // 1000:016x}"
-        await self.call(via, "kv/put", key=_key(f"{RECOVERED}{date}/{date}"))
+        await self.call(via, "kv/put", key=launcher_key(f"{RECOVERED}{date}/{date}"))
 
     async def mark_removed(self, via: Server, name: str) -> None:
-        await self.call(via, "kv/put", key=_key(f"removed/{name}"))
+        await self.call(via, "kv/put", key=launcher_key(f"removed/{name}"))
 
     async def is_removed(self, via: Server, name: str) -> bool:
         """A restore leaves only the servers' mark, and 0.6.0 left only the launchers'."""
-        for key in _key(f"removed/{name}"), (PREFIX + REMOVED + name).encode():
+        for key in launcher_key(f"removed/{name}"), (PREFIX + REMOVED + name).encode():
             if "kvs" in await self.call(via, "kv/range", key=key):
                 return True
         return False
@@ -133,6 +129,32 @@ class EtcdAdmin:
         if not (seats := decode_seats(await self._request(f"{member.etcd_peer_url}/members", None))):
             raise UnavailableError(f"etcd on {member.name} has not read its list of members yet")
         return seats
+
+    async def hang_up(self, member: Server, seat: Seat) -> None:
+        """Return once `member` has closed the connections on which it writes to that seat's member.
+
+        etcd closes one when the same peer opens another, so this opens each kind in that peer's name. The
+        first byte on it shows that the old one is closed. Raft allows for the messages that are lost here.
+        """
+        status = await self.status(member)
+        headers = {
+            "X-Etcd-Cluster-ID": f"{int(status['header']['cluster_id']):x}",
+            "X-Raft-To": f"{int(status['header']['member_id']):x}",
+            "X-Server-From": f"{seat.id:x}",
+            "X-Server-Version": status["version"],
+            "X-Min-Cluster-Version": _UNSETTLED_VERSION,
+        }
+
+        async def replace(kind: str) -> None:
+            url = f"{member.etcd_peer_url}/raft/stream/{kind}/{seat.id:x}"
+            with closing(await self._http.start(member.name, "GET", url, headers=headers)) as response:
+                await response.content.readany()
+
+        try:
+            async with asyncio.timeout(_HANGS_UP_WITHIN_S):
+                await asyncio.gather(replace("message"), replace("msgapp"))
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"etcd on {member.name} still writes to {seat.id:x}: {error!r}") from error
 
     async def cluster_version(self, member: Server) -> tuple[int, int]:
         """Until every member has run once, etcd has settled on none, and the member's own stands for it."""

@@ -13,7 +13,8 @@ import msgspec
 from blake3 import blake3
 
 from switchback.deploy.bundle import Server
-from switchback.deploy.etcd.admin import BARRIER, EVERY_KEY, EtcdAdmin
+from switchback.deploy.etcd.admin import EVERY_KEY, EtcdAdmin
+from switchback.deploy.etcd.keys import BARRIER
 from switchback.errors import UnavailableError
 from switchback.metadata.etcd import PREFIX
 from switchback.metadata.etcd_copies import Copy

@@ -50,6 +50,7 @@ from switchback.deploy.etcd.wal import Disk, commit_whole_log, read_disk
 from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
+from switchback.periods import next_period
 
 POLL_S = 0.1
 EXCUSE_S = 60.0
@@ -353,7 +354,7 @@ class Guard:
     async def _stalemate(self) -> Start:
         """Return only if this member should go on alone."""
         while True:
-            await asyncio.sleep(STALEMATE_EVERY_S)
+            await next_period(STALEMATE_EVERY_S)
             if time.monotonic() < self._excused_until_s:
                 with suppress(UnavailableError):
                     if await self._goes_on_alone():
@@ -394,7 +395,7 @@ class Guard:
 
     async def _keep_noting(self) -> None:
         while True:
-            await asyncio.sleep(NOTE_EVERY_S)
+            await next_period(NOTE_EVERY_S)
             await self._note()
 
     async def _note(self) -> None:
@@ -409,7 +410,7 @@ class Guard:
         self, is_unlike: Callable[[EtcdAdmin, Server, Sequence[Server]], Awaitable[bool]], every_s: float
     ) -> None:
         while not self.waiting:
-            await asyncio.sleep(every_s)
+            await next_period(every_s)
             with suppress(UnavailableError):
                 if await is_unlike(self._admin, self._me, self._others):
                     self._wait(_DIFFERS)

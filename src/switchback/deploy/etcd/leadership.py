@@ -4,7 +4,6 @@ Every write waits for the leader's disk, and a member that the leader cannot rea
 changes leaders for neither, as long as the leader's heartbeats reach a majority.
 """
 
-import asyncio
 import logging
 from collections.abc import Sequence
 
@@ -12,6 +11,7 @@ from switchback.deploy.bundle import Server
 from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.deploy.etcd.lookout import LOOK_EVERY_S, Lookout, View
 from switchback.errors import UnavailableError
+from switchback.periods import next_period
 
 SLOW_SYNC_S = 0.15
 """A write waits for up to three of the leader's syncs, and a heartbeat for several writes."""
@@ -32,7 +32,7 @@ def fitter(mine: View, theirs: View) -> bool:
 
 async def keep_lead_fit(admin: EtcdAdmin, lookout: Lookout, me: Server, members: Sequence[Server]) -> None:
     while True:
-        await asyncio.sleep(LOOK_EVERY_S / 2)
+        await next_period(LOOK_EVERY_S / 2)
         mine = lookout.view()
         if (_unheard(mine) or _sync_s(mine) > SLOW_SYNC_S) and await admin.leads(me):
             views = await lookout.views_of(m for m in members if m != me and m.name not in mine.silent_s)

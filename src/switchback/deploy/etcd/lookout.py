@@ -18,6 +18,8 @@ from switchback.deploy.bundle import Server
 from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.errors import UnavailableError
 from switchback.http_client.pooled import HttpClient
+from switchback.periods import until_next_s
+from switchback.segments.replicated.standing_calls import StandingCalls
 
 LOOK_EVERY_S = 2.0
 ANSWER_S = 1.0
@@ -37,6 +39,7 @@ class Lookout:
     def __init__(self, http: HttpClient, me: Server, members: Sequence[Server], data: Path) -> None:
         self._http, self._admin = http, EtcdAdmin(http)
         self._me, self._others = me, [member for member in members if member != me]
+        self._calls = StandingCalls(http)
         self._probe_file = data / SYNC_PROBE
         self._silent_since_s: dict[str, float] = {}
         self._called_s: dict[str, float] = {}
@@ -84,7 +87,12 @@ class Lookout:
             with suppress(OSError):
                 await asyncio.to_thread(self._sync)
                 self._syncs_s.append(time.monotonic() - began_s)
-            await asyncio.sleep(max(0, began_s + LOOK_EVERY_S - time.monotonic()))
+            await asyncio.sleep(
+                0 if time.monotonic() > began_s + LOOK_EVERY_S else until_next_s(LOOK_EVERY_S)
+            )
+
+    def close(self) -> None:
+        self._calls.close()
 
     def _sync(self) -> None:
         file = os.open(self._probe_file, os.O_WRONLY | os.O_CREAT, 0o600)
@@ -96,9 +104,11 @@ class Lookout:
 
     async def _answers(self, member: Server) -> bool:
         """A launcher that answers can report its disk, and an etcd that answers can vote."""
-        with suppress(UnavailableError):
-            url, query = f"{member.launcher_url}/state", {"from": self._me.name}
-            return bool(await self._http.call(member.name, url, query=query, timeout_s=ANSWER_S))
+        with suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(ANSWER_S):
+                return bool(
+                    await self._calls.get(member.name, f"{member.launcher_url}/state?from={self._me.name}")
+                )
         with suppress(UnavailableError):
             return bool(await self._admin.status(member))
         return False

@@ -4,7 +4,6 @@ etcd compacts its own history. That frees pages but never shrinks a file, and a 
 quota raises an alarm which refuses writes until someone clears it. The leader's launcher does both.
 """
 
-import asyncio
 import logging
 from collections.abc import Sequence
 from contextlib import suppress
@@ -14,6 +13,7 @@ from switchback.deploy.bundle import Server
 from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.deploy.etcd.program import QUOTA_BYTES
 from switchback.errors import UnavailableError
+from switchback.periods import next_period
 
 UPKEEP_S = 5.0
 SLOW_CALL_S = 120.0
@@ -29,7 +29,7 @@ class EtcdMaintenance:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(UPKEEP_S)
+            await next_period(UPKEEP_S)
             try:
                 await self.step()
             except UnavailableError as error:

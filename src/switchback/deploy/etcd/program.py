@@ -25,8 +25,9 @@ SUPPORTED = "etcd 3.4 from 3.4.22, or 3.5 from 3.5.6"
 """Those that have been run. The later ones in `LEAST_PATCH` have only been read."""
 _GO_RUNTIME = {"GOMAXPROCS": "1", "GOMEMLIMIT": "1GiB"}
 """A few dozen transactions a second need one thread. With more, etcd spends its time waking them."""
-TIMER_SLACK_NS = 2_000_000
-"""Go's monitor thread naps for 20 µs at a time while anything runs. This lets Linux lengthen its naps."""
+TIMER_SLACK_NS = 40_000_000
+"""Go's monitor thread naps for 20 µs at a time while anything runs. This lets Linux lengthen its naps, and
+fire etcd's many timers together. It is a fifth of a heartbeat, and no message waits for a timer."""
 
 
 class Etcd(NamedTuple):

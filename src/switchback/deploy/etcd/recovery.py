@@ -8,9 +8,8 @@ from contextlib import suppress
 import msgspec
 
 from switchback.deploy.bundle import Bundle, Server
-from switchback.deploy.etcd.admin import BARRIER
 from switchback.deploy.etcd.start_order import Report, failing_freshest, is_new, mixed_histories
-from switchback.deploy.remote import fetch, launcher_state
+from switchback.deploy.remote import fetch, launcher_state, votes
 from switchback.errors import InputError, UnavailableError
 
 RECOVERY_TIMEOUT_S = 50.0
@@ -75,8 +74,4 @@ def _excuse(tls: ssl.SSLContext, present: Iterable[Server], absent: list[str]) -
 
 def committing(tls: ssl.SSLContext, members: Iterable[Server]) -> Server | None:
     """The first that commits a write. A member may run, and even name a leader, without a quorum."""
-    for member in members:
-        with suppress(UnavailableError):
-            fetch(tls, f"{member.etcd_url}/v3/kv/deleterange", BARRIER)
-            return member
-    return None
+    return next((member for member in members if votes(tls, member)), None)

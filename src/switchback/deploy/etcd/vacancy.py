@@ -20,6 +20,7 @@ from switchback.deploy.bundle import Server
 from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.deploy.etcd.lookout import LOOK_EVERY_S, Lookout, View
 from switchback.errors import UnavailableError
+from switchback.periods import next_period
 
 DEAD_AFTER_S = 10.0
 """Longer than a restart takes, since a member that has lost its seat must fetch all of etcd's data again."""
@@ -37,11 +38,13 @@ class Vacancies:
     async def run(self) -> None:
         """Only the leader's launcher acts. etcd is asked last, since it costs the most."""
         while True:
-            await asyncio.sleep(LOOK_EVERY_S)
+            await next_period(LOOK_EVERY_S)
             dead = self._silent_in(await self._lookout.look(), DEAD_AFTER_S)
             if dead and await self._admin.leads(self._me):
-                views = await self._lookout.views_of(self._besides(dead))
-                await self._vacate(self._confirmed(dead, views.values(), CONFIRMED_AFTER_S))
+                with suppress(UnavailableError):
+                    await self._hang_up_on(dead := await self._found_dead(dead))
+                    still = self._silent_in(await self._lookout.look(), DEAD_AFTER_S)
+                    await self._vacate(await self._found_dead([each for each in dead if each in still]))
 
     async def before_stopping(self) -> None:
         """If this member's stop will end the quorum, there is no time to wait and see."""
@@ -50,6 +53,24 @@ class Vacancies:
                 if len(silent := self._silent_in(await self._lookout.look(), 0)) == len(self._members) // 2:
                     views = await self._lookout.views_of(self._besides(silent))
                     await self._vacate(self._confirmed(silent, views.values(), 0))
+
+    async def _found_dead(self, silent: Sequence[Server]) -> list[Server]:
+        views = await self._lookout.views_of(self._besides(silent) if silent else ())
+        return self._confirmed(silent, views.values(), CONFIRMED_AFTER_S)
+
+    async def _hang_up_on(self, dead: Sequence[Server]) -> None:
+        """A member that removes another sends nothing until its last write to that one has ended.
+
+        If the packets vanish, that can take 10 s. Here it takes as long, but holds nothing up.
+        """
+        urls = {member.etcd_peer_url for member in dead}
+        seats = [
+            seat for seat in await self._admin.seats(self._me) if seat.peer_url in urls and not seat.vacant
+        ]
+        living = self._me, *self._besides(dead)
+        ends = (self._admin.hang_up(member, seat) for member in living for seat in seats)
+        for error in filter(None, await asyncio.gather(*ends, return_exceptions=True)):
+            log.debug("vacating a seat may pause etcd: %s", error)
 
     def _silent_in(self, view: View, for_s: float) -> list[Server]:
         return [member for member in self._members if view.silent_s.get(member.name, -1) >= for_s]

@@ -17,14 +17,17 @@ class Flag(NamedTuple):
 
 
 def find_flag(
-    key: str, stamps: tuple[Stamp, ...], settings_of: Callable[[str], Settings | None]
+    key: str,
+    stamps: tuple[Stamp, ...],
+    settings_of: Callable[[str], Settings | None],
+    arm_of: Callable[[str], str],
 ) -> Flag | None:
     """`settings_of` gives None for an unknown experiment."""
     for experiment, setting in _readings(key):
         settings = settings_of(experiment)
         if settings is not None and (setting is None or setting in settings):
             stamp = stamp_for(experiment, stamps)
-            arm = stamp.arm.label if stamp else "control"
+            arm = arm_of(experiment)
             metadata: dict[str, Any] = {"status": "no_stamp"}
             if stamp:
                 metadata = {"status": stamp.status.label, "version": stamp.version, "block": stamp.block}

@@ -1,6 +1,6 @@
 """What a stream needs in order to reach its servers. A simulation passes in its own network and clock."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from random import Random
 from typing import NamedTuple
 
@@ -19,3 +19,5 @@ class LinkConfig(NamedTuple):
     """Asked after a server has denied the token, which may have been replaced. Empty if there is none."""
     place: Callable[[], str] = str
     """For each Hello, since a process cannot tell when it has been cloned."""
+    regions: Mapping[str, str] = {}
+    """Of the addresses, as far as they are known."""

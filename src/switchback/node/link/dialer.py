@@ -8,16 +8,20 @@ called for a long while.
 
 Even a refused call costs a server's machine two packets, and a large fleet's calls can keep it from starting.
 So its servers name a longer time between calls, which holds once two have failed.
+
+If the servers are in several regions, a node first calls one in each, and the nearest connects first.
+A node that ends up far away keeps looking for a server that connects sooner than its own could.
 """
 
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from random import Random
 from typing import Any, NamedTuple, Protocol
 
 from switchback.clock import SECOND_US
+from switchback.node.link.nearness import NEAR_US, Nearness
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.calling import Caller
 
@@ -34,10 +38,12 @@ hangs."""
 QUEUED_S = 20.0
 """How long a call rings alone once a door has queued it. A door that hangs is replaced sooner."""
 MOST_CALLS = 3
-"""At once. A call that waits in a busy server's queue still takes a place there."""
+"""At once, to one region. A call that waits in a busy server's queue still takes a place there."""
 SCATTER_S = 1.5
 """A server that hangs up without a word has done so on all its nodes. They call again within this time,
 or that which the servers have named. A door with few nodes names a shorter one."""
+FIRST_LOOK_S, RAREST_LOOK_S = 2.0, 60.0
+"""Between looks for a nearer server. The time doubles from the one to the other."""
 
 # After a heal, a node may wait, call a server that is still silent, and then shake hands.
 assert 2 * MAX_BACKOFF_S * SECOND_US < NEWBORN_WAIT_US / 2
@@ -87,13 +93,34 @@ def hang_up(call: asyncio.Task[Connection]) -> None:
         call.result().abort()
 
 
+async def _first_to_connect(calls: list[_Ringing], within_s: float) -> _Ringing | None:
+    now_s, ringing = asyncio.get_running_loop().time, {call.task for call in calls}
+    until_s = now_s() + within_s
+    while ringing:
+        ended, ringing = await asyncio.wait(
+            ringing, timeout=until_s - now_s(), return_when=asyncio.FIRST_COMPLETED
+        )
+        if not ended:
+            break
+        if first := next((call for call in calls if call.task in ended and not call.task.exception()), None):
+            return first
+    return None
+
+
 class Dialer:
     def __init__(
-        self, addresses: Iterable[str], open_connection: Opener, random: Random, caller: Callable[[], Caller]
+        self,
+        addresses: Iterable[str],
+        open_connection: Opener,
+        random: Random,
+        caller: Callable[[], Caller],
+        regions: Mapping[str, str] = {},
     ) -> None:
         self.problem = ""
         """Why the node is not connected, for its user."""
         self.scatter_s = SCATTER_S
+        self.nearness = Nearness(regions)
+        self._look_s = FIRST_LOOK_S
         self._configured = list(addresses)
         random.shuffle(self._configured)
         self._turns = deque(self._configured)
@@ -158,22 +185,76 @@ class Dialer:
             for call in calls:
                 hang_up(call.task)
 
-    def welcomed(self, servers: Iterable[str]) -> None:
+    def measured(self, trip_us: int) -> None:
+        nearest = self.nearness.nearest
+        self.nearness.measured(self._connected, trip_us)
+        if nearest != self.nearness.nearest:
+            self._take_turns(self._turns)
+
+    def _take_turns(self, addresses: Iterable[str]) -> None:
+        """The one that is connected comes last."""
+        known = dict.fromkeys(addresses)
+        rest = self.nearness.in_turn([address for address in known if address != self._connected])
+        self._turns = deque([*rest, *known.keys() - rest])
+
+    @property
+    def may_be_far(self) -> bool:
+        return bool(self.nearness.elsewhere(self._connected, self._turns))
+
+    async def find_nearer(self, take: Callable[[asyncio.Task[Connection]], bool]) -> None:
+        """Until the connected server proves near, or one that is nearer has been taken in its place."""
+        while True:
+            await asyncio.sleep(self._look_s * self._random.uniform(0.5, 1))
+            if (trip_us := self.nearness.trip_us(self._connected)) is None:
+                continue
+            if trip_us <= NEAR_US:
+                self._look_s = FIRST_LOOK_S
+                return
+            self._look_s = min(2 * self._look_s, RAREST_LOOK_S)
+            calls: list[_Ringing] = []
+            try:
+                drawn = self._random.sample(self._turns, len(self._turns))
+                for address in self.nearness.elsewhere(self._connected, drawn):
+                    calls.append(
+                        _Ringing(
+                            address,
+                            asyncio.create_task(
+                                self._open_connection(address, Call(self._caller(), lambda: None))
+                            ),
+                            0,
+                        )
+                    )
+                # A call takes two round trips.
+                if (first := await _first_to_connect(calls, 2 * trip_us / SECOND_US)) and take(first.task):
+                    calls.remove(first)
+                    self._connected, self._pause_s = first.address, self._back_off()
+                    return
+            finally:
+                for call in calls:
+                    hang_up(call.task)
+
+    def welcomed(self, servers: Iterable[str], regions: Iterable[str] = ()) -> None:
         """The next server is drawn at random, so that a dead one's nodes scatter evenly."""
         others = list(servers)
+        self.nearness.regions.update(zip(others, regions, strict=False))
         self._random.shuffle(others)
         configured = sorted(self._configured, key=self._connected.__eq__)
         if others and self._connected not in others and self._connected in configured:
             # It is a load balancer, with other servers behind it. Their own addresses may be out of reach.
             self._turns = deque(address for other in others for address in (*configured, other))
         else:
-            self._turns = deque(sorted(dict.fromkeys([*others, *configured]), key=self._connected.__eq__))
+            self._take_turns([*others, *configured])
         self.problem = ""
         self._pause_s, self._tries, self._was_welcomed = None, 0, True
 
     def call_soon(self) -> None:
         """The server has turned away this node alone, so a batch is probably waiting."""
         self._pause_s = FIRST_BACKOFF_S if self._pause_s is None else self._pause_s
+
+    def scatter_briefly(self) -> None:
+        """A batch has no answer. That is so for few of a server's nodes at any time, however many it has."""
+        if self._pause_s is None and self._in_large_fleet:
+            self._pause_s = self._random.uniform(0, SCATTER_S)
 
     @property
     def _in_large_fleet(self) -> bool:
@@ -190,11 +271,15 @@ class Dialer:
                 calls.remove(second)
             self.problem = f"cannot reach {only}: no TLS handshake within {now_s - ringing[0].began_s:.0f} s"
             return calls.append(self._call(only, now_s))
-        for _ in range(len(self._turns) if len(calls) < most else 0):
-            address = self._turns[0]
+        for _ in range(len(self._turns)):
+            address, region_of = self._turns[0], self.nearness.region_of
             self._turns.rotate(-1)
-            if all(call.address != address for call in calls):
-                return calls.append(self._call(address, now_s))
+            there = [call.address for call in calls if region_of(call.address) == region_of(address)]
+            if len(there) < most and address not in there:
+                rivals = (
+                    [] if calls or self.nearness.nearest else self.nearness.elsewhere(address, self._turns)
+                )
+                return calls.extend([self._call(each, now_s) for each in (address, *rivals)])
 
     def _call(self, address: str, now_s: float) -> _Ringing:
         def note_queued() -> None:

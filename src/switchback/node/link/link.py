@@ -61,12 +61,14 @@ class Link(LinkState):
         self.cluster, self._token, self._clock = config.cluster, config.token, config.clock
         self._read_token, self._place = config.read_token, config.place
         self.born_us = born_us
-        self.dialer = Dialer(config.addresses, config.open_connection, config.random, self._caller)
+        self.dialer = Dialer(
+            config.addresses, config.open_connection, config.random, self._caller, config.regions
+        )
         self.introduced = False
         """Whether a server may have heard of this stream."""
         self._open: tuple[Session, Connection] | None = None
         self._replacement: asyncio.Task[Connection] | None = None
-        """The calls for a new connection, while the open one is silent."""
+        """The calls for a new connection, while the open one is silent or far away."""
         self._timer: asyncio.TimerHandle | None = None
         self._wake_us = 0
         self._warned = ""
@@ -141,6 +143,14 @@ class Link(LinkState):
         self._replacement = asyncio.create_task(self.dialer.connect(at_once=True))
         self._replacement.add_done_callback(end)
 
+    def _move(self, call: asyncio.Task[Connection]) -> bool:
+        """Take a call that has connected in place of the open connection, unless that is being replaced."""
+        if self._replacement or not self._open:
+            return False
+        self._replacement = call
+        self._open[1].abort()
+        return True
+
     async def run(self) -> None:
         """Return once the spool has ended and its Close is committed, or a courier can do no more."""
         try:
@@ -178,9 +188,15 @@ class Link(LinkState):
         fleet_us = self.fix and self.fix.at(now_us).middle_us
         # A reboot has shown that the process is dead. A source is in the same place as its agent.
         place = self._place() if self.same_clock and not courier and origin.role != "source" else ""
-        seq = self.spool.unanswered_seq
-        hello = wire.Hello(*who, age_us, seq, courier=courier, fleet_us=fleet_us, place=place)
+        progress, seq = self.spool.progress, self.spool.unanswered_seq
+        answered = None
+        if progress.granted:
+            answered = wire.Answered(progress.answered_seq, *progress.granted, progress.ack_signature)
+        hello = wire.Hello(
+            *who, age_us, seq, courier=courier, fleet_us=fleet_us, place=place, answered=answered
+        )
         self._open, self.introduced = (session, connection), True
+        looking: asyncio.Task[None] | None = None
         try:
             greeting, rest = encode_frame(hello), b"".join(map(encode_frame, session.to_send(now_us)))
             for data in [greeting, rest] if len(rest) > _WITH_HELLO_BYTES else [greeting + rest]:
@@ -193,9 +209,12 @@ class Link(LinkState):
                 last: Ending | None = None
                 for message in frames.feed(data):
                     if isinstance(message, wire.Welcome):
-                        self.dialer.welcomed(message.servers)
-                    elif isinstance(message, wire.Pong) and message.scatter_us:
-                        self.dialer.scatter_s = message.scatter_us / SECOND_US
+                        self.dialer.welcomed(message.servers, message.regions)
+                        if not looking and self.dialer.may_be_far:
+                            looking = asyncio.create_task(self.dialer.find_nearer(self._move))
+                    elif isinstance(message, wire.Pong):
+                        self.dialer.measured(now_us - message.sent_us - message.held_us)
+                        self.dialer.scatter_s = message.scatter_us / SECOND_US or self.dialer.scatter_s
                     if last is None or isinstance(message, wire.Grant | wire.Halted):  # They tell of a halt.
                         last = session.receive(message, now_us) or last
                 if last:
@@ -208,8 +227,12 @@ class Link(LinkState):
             # An end that answers our own write has not come to the whole fleet at once.
             if session.patience.asking or session.patience.delivery_due_us:
                 self.dialer.call_soon()
+            elif self.spool.unanswered_seq < self.spool.progress.next_seq:
+                self.dialer.scatter_briefly()
             raise
         finally:
+            if looking:
+                looking.cancel()
             self._open = None
             self._stop_timer()
             connection.abort()

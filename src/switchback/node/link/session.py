@@ -8,10 +8,11 @@
 
 import logging
 from collections import deque
+from typing import NamedTuple
 
 from switchback.clock import SECOND_US, Fix, Interval, drift_us
 from switchback.errors import FormatError
-from switchback.node.dating import SET_BACK_US, is_exact
+from switchback.node.dating import SET_BACK_US, Dating, is_exact
 from switchback.node.link.patience import Patience
 from switchback.node.link.state import LinkState, Sender
 from switchback.node.spool.backlog import Entry
@@ -34,6 +35,14 @@ FIRST_CREDIT_BYTES = 32 << 10
 Ending = wire.Closed | wire.Refuse
 
 _log = logging.getLogger("switchback")
+
+
+class _ClockTerms(NamedTuple):
+    """As in Send."""
+
+    clock_in_doubt: bool
+    deadline_us: int | None = None
+    only_for: tuple[str, ...] = ()
 
 
 class Session:
@@ -83,6 +92,7 @@ class Session:
 
     def _on_ack(self, ack: wire.Ack, now_us: int) -> Ending | None:
         link, spool = self._link, self._link.spool
+        spool.backlog.settle_answered(ack.next_seq)
         ahead = ack.next_seq > spool.progress.next_seq  # Only the stream's own process knows every batch.
         if (ahead and link.sender is Sender.OWNER) or spool.contradicts(ack):
             return wire.Refuse("forked", "the server has a batch that was not cut here")
@@ -272,7 +282,16 @@ class Session:
                 shift_us = spool.shift_us if entry.own_time else 0
                 most_us = spool.watermark_at_most_us(entry.seq)
                 messages.append(
-                    wire.Send(data, shift_us, self._gap, entry.follows, *terms, can_wait, most_us)
+                    wire.Send(
+                        data,
+                        shift_us,
+                        self._gap,
+                        entry.follows,
+                        *terms[:2],
+                        can_wait,
+                        most_us,
+                        terms.only_for,
+                    )
                 )
             elif entry:
                 spool.discard(entry)
@@ -284,24 +303,31 @@ class Session:
                 messages.append(wire.Close(None, spool.progress.next_seq, spool.progress.checksum))
             self._closing = True
 
-    def _clock_terms(self, entry: Entry | None, fix: Fix, now_us: int) -> tuple[bool, int | None] | None:
-        """Whether the batch's clock is in doubt, and its deadline. None if it must wait for a round trip."""
+    def _clock_terms(self, entry: Entry | None, fix: Fix, now_us: int) -> _ClockTerms | None:
+        """None if the batch must wait for a round trip."""
         link = self._link
-        if entry is None or (dating := entry.dating) is None:
-            return False, None
-        left_us = dating.deadline_us - fix.at(now_us).high_us
+        if entry is None or entry.dating is None:
+            return _ClockTerms(False)
+        latest_us = fix.at(now_us).high_us
+
+        def fails(dating: Dating) -> bool:
+            if link.same_clock:
+                return dating.contradicted_by(fix)
+            return dating.deadline_us - latest_us <= self.patience.answer_within_us
+
+        failed, dating = entry.dating.parted(fails)
+        if dating is None:
+            return _ClockTerms(True)
+        by_deadline = _ClockTerms(bool(failed), dating.deadline_us, failed)
         if not link.same_clock:
-            in_time = left_us > self.patience.answer_within_us
-            return not in_time, dating.deadline_us if in_time else None
-        contradicted = dating.contradicted_by(fix)
-        if fix.monotonic_us < link.fix_keeper.settled_us and not contradicted:
+            return by_deadline
+        if fix.monotonic_us < link.fix_keeper.settled_us:
             return None
         cut_before_seq, trip_us = self._last_trip
         # A slow round trip can hide an error as long as itself, which is harmless far from a block's edge.
         roughly_checked = entry.seq < cut_before_seq and 2 * trip_us < dating.margin_us
-        if entry.seq < link.checked_seq or roughly_checked or contradicted:
-            return contradicted, None
-        in_time = (
-            left_us > self.patience.read_within_us
-        )  # A batch that misses its deadline costs a new connection.
-        return (False, dating.deadline_us) if in_time and not link.wary else None
+        if entry.seq < link.checked_seq or roughly_checked:
+            return _ClockTerms(bool(failed), None, failed)
+        # A batch that misses its deadline costs a new connection.
+        in_time = dating.deadline_us - latest_us > self.patience.read_within_us
+        return by_deadline if in_time and not link.wary else None

@@ -14,8 +14,9 @@ from switchback.node.dating import FixKeeper
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import halted_at
 from switchback.timing import BATCH_INTERVAL_US, batch_interval_us
-from switchback.wire.limits import MAX_EXPERIMENTS
-from switchback.wire.messages import Grant
+from switchback.wire.limits import MAX_CANDIDATES, MAX_EXPERIMENTS
+from switchback.wire.messages import Grant, GrantedRun
+from switchback.wire.replacements import as_meant
 
 
 class Sender(Enum):
@@ -90,11 +91,9 @@ class LinkState:
 
         Neither holds across openings: what followed a restore is undone if that is given up.
         """
+        grant = as_meant(grant)
         if len(grant.experiments) > MAX_EXPERIMENTS or any(
-            experiment.block_us <= 0
-            or any(
-                min(run.first_block, run.version) < 0 or run.arms.strip(b"\0\1") for run in experiment.runs
-            )
+            experiment.block_us <= 0 or not all(map(_is_possible, experiment.runs))
             for experiment in grant.experiments
         ):  # The request path works from the grant, and must never raise.
             raise FormatError("a grant has an impossible schedule")
@@ -125,7 +124,18 @@ class LinkState:
 
     def _hold(self, grant: Grant, now_us: int) -> None:
         self.grant, self.granted_us = grant, now_us
+        self.spool.progress.granted = None if grant.opening is None else (grant.opening, grant.revision)
         self.listener.on_grant(grant)
+
+
+def _is_possible(run: GrantedRun) -> bool:
+    count = len(run.settings)
+    return (
+        min(run.first_block, run.version) >= 0
+        and 2 <= count <= MAX_CANDIDATES + 1
+        and len(run.names) in (0, count)
+        and not run.arms.strip(bytes(range(count)))
+    )
 
 
 def _halted(grant: Grant) -> set[str]:

@@ -15,6 +15,7 @@ import contextlib
 
 from switchback.clock import SECOND_US, Fix
 from switchback.node.child_roster import ROSTER_BYTES, ROSTER_NAME, ChildRoster
+from switchback.node.dating import VAGUE_US
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.link import Link
 from switchback.node.link.state import Sender
@@ -50,6 +51,7 @@ class Orphan:
         )
         if last := spool.backlog.load():
             spool.origin, spool.progress = last.origin, last.progress
+            spool.backlog.set_aside(spool.progress.answered_seq)
             spool.grants = tuple(ExperimentGrant(*blocks, 0, 0, False, ()) for blocks in last.progress.blocks)
         self._same_boot = bool(boot) and spool.origin.boot == boot
         born_us = spool.origin.born_us
@@ -65,7 +67,7 @@ class Orphan:
 
     async def finish(self) -> bool:
         """Send all that may be sent. True if the spool has no batch left that the servers could use."""
-        if self.spool.backlog.entries or not self._courier:
+        if self.spool.backlog.entries or self.spool.backlog.answered or not self._courier:
             await self._link.run()
         return not (self._courier and self.spool.backlog.entries)
 
@@ -82,8 +84,10 @@ class Orphan:
         self._end()
 
     def on_ack(self, next_seq: int) -> None:
+        """With a vague time every row would be in doubt, so those wait for the next Pong."""
         self._server_seq = next_seq
-        self._end()
+        if (fix := self._link.fix) and fix.then.high_us - fix.then.low_us <= 2 * VAGUE_US:
+            self._end()
 
     def _end(self) -> None:
         progress = self.spool.progress
@@ -135,7 +139,7 @@ class Orphan:
         except OSError:
             whole = False
         try:
-            if progress.child_cuts or SLOTS_NAME in folder.names():
+            if (progress.child_cuts and not self.spool.origin.is_relay) or SLOTS_NAME in folder.names():
                 # Children may be alive, so their slots are sealed and not just read.
                 with folder.map_existing(SLOTS_NAME) as memory:
                     whole &= (slots := Slots(memory)).fit(progress.child_cuts)

@@ -43,6 +43,8 @@ class Entry:
 class Backlog:
     def __init__(self, folder: Folder, limit_bytes: int) -> None:
         self.entries: OrderedDict[int, Entry] = OrderedDict()
+        self.answered: list[Entry] = []
+        """Those that had their answer before the log was loaded. They are kept until the first Ack."""
         self._folder = folder
         self._limit_bytes = limit_bytes
         self._file_limit_bytes = min(MAX_FILE_BYTES, limit_bytes // 8)
@@ -79,6 +81,19 @@ class Backlog:
                 last, self._newest_record_file = cut, file
             self._file = file + 1
         return last
+
+    def set_aside(self, answered_seq: int) -> None:
+        """The batches before that one await nothing, and no Ack will repeat their answers."""
+        self.answered = [self.entries.pop(seq) for seq in list(self.entries) if seq < answered_seq]
+
+    def settle_answered(self, stored_seq: int) -> None:
+        """Servers that were rolled back lack those from that one on, which then await an answer again."""
+        while self.answered:
+            entry = self.answered.pop()
+            self.entries[entry.seq] = entry
+            self.entries.move_to_end(entry.seq, last=False)
+            if entry.seq < stored_seq:
+                self.remove(entry)
 
     def add(self, cut: Cut) -> bool:
         """False if the disk did not take it."""

@@ -3,7 +3,7 @@
 import logging
 from array import array
 from bisect import bisect_left
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from functools import lru_cache
 from itertools import chain, pairwise
 from typing import Any
@@ -27,12 +27,8 @@ def to_columns(table: Table, offset_us: int, floor_us: int, float32: Collection[
     groups = []
     for shape, rows in table.items():
         width = shape.words
-        data, in_order = _columns.times(rows, width, offset_us, floor_us)
-        times_us = array("q", data)
-        if not in_order:  # A thread was preempted between reading the clock and writing.
-            order, size = sorted(range(len(times_us)), key=times_us.__getitem__), width * WORD_BYTES
-            rows = bytearray().join([rows[row * size : (row + 1) * size] for row in order])
-            times_us = array("q", sorted(times_us))
+        _columns.sort_rows(rows, width)
+        times_us = array("q", _columns.times(rows, width, offset_us, floor_us)[0])
         columns: dict[str, Any] = {
             name: array(*_columns.values(rows, width, 1 + index, name in float32))
             for name, index in _usable(shape.metrics)
@@ -80,7 +76,18 @@ def _usable(metrics: tuple[str, ...]) -> list[tuple[str, int]]:
     return usable
 
 
-def part_at(groups: list[Rows], spans_us: Spans) -> tuple[list[Rows], list[Rows]]:
+def part_by_name(groups: list[Rows], spans_us: Mapping[str, Spans]) -> dict[tuple[str, ...], list[Rows]]:
+    """Confirmed rows go under the names in whose spans they lie, and all others under no name."""
+    parts: dict[tuple[str, ...], list[Rows]] = {(): groups}
+    for name, its in spans_us.items():
+        for names, rows in list(parts.items()):
+            within, parts[names] = _part_at(rows, its)
+            if within:
+                parts[(*names, name)] = within
+    return parts
+
+
+def _part_at(groups: list[Rows], spans_us: Spans) -> tuple[list[Rows], list[Rows]]:
     """The confirmed rows within those spans, and all the others."""
     within, others = list[Rows](), list[Rows]()
     for group in groups:

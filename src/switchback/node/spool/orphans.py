@@ -89,21 +89,23 @@ async def adopt_orphans(spools: Path, link_config: LinkConfig) -> None:
         raise
 
 
-async def finish_orphans(spools: Path, link_config: LinkConfig) -> None:
-    """Return once this process has done what it can for every orphan that is there now."""
+async def finish_orphans(spools: Path, link_config: LinkConfig) -> bool:
+    """Do what can be done for every orphan that is there now. True if all their rows are acknowledged."""
     search, tried = _Search(spools, link_config), set[str]()
     while True:
         crowded = search.look(thorough=True, without=tried)
         tried |= {folder.path.name for folder in search.adoptions.values()}
         await asyncio.gather(*(task for task in asyncio.all_tasks() if task.get_name() == str(spools)))
         if not crowded:
-            return
+            return search.whole_spools >= search.locked_spools
 
 
 class _Search:
     def __init__(self, spools: Path, link_config: LinkConfig) -> None:
         self.adoptions: dict[asyncio.Task[None], DiskFolder] = {}
         self.alone = False
+        self.locked_spools = self.whole_spools = 0
+        """How many it has had the lock of, and how many of those it delivered with no row late or lost."""
         self._spools = spools
         self._link_config = link_config
         self._left: dict[str, float] = {}
@@ -126,6 +128,7 @@ class _Search:
         """False if the lock was not to be had."""
         if len(self.adoptions) >= MAX_ADOPTIONS or not (folder := _claim(self._spools / name)):
             return False
+        self.locked_spools += 1
         if not self._worth_reading(folder):
             folder.release()
             return True
@@ -150,6 +153,8 @@ class _Search:
             changed_s = folder.changed_s()
             orphan = Orphan(self._link_config, folder, name[-32:], boot_id(), proof_of_death(folder))
             delivered = await orphan.finish()
+            spool = orphan.spool
+            self.whole_spools += delivered and not (spool.late or spool.dropped or spool.progress.lost)
             abandoned = time.time() - folder.changed_s() >= ABANDONED_S
             if (delivered and (orphan.known_dead or is_local(folder))) or abandoned:
                 folder.destroy()

@@ -70,6 +70,13 @@ class Table(dict[Shape, bytearray]):
         if (held := self.setdefault(shape, rows)) is not rows:
             held += rows
 
+    def absorb(self, other: "Table") -> None:
+        """Its rows may change along with these from now on."""
+        self.notes += other.notes
+        self.damaged_rows += other.damaged_rows
+        for shape, rows in other.items():
+            self.add(shape, rows)
+
     @property
     def rows(self) -> int:
         return sum(len(rows) // (shape.words * WORD_BYTES) for shape, rows in self.items())
@@ -240,12 +247,21 @@ def _read_page(data: bytes, read_bytes: int, table: Table) -> bool:
     return not data[len(MAGIC)]
 
 
+def read_entries(data: bytes) -> Table:
+    """Of entries among which no number stands for two shapes. Raises FormatError."""
+    table, notes = Table(), list[Note]()
+    for shape, rows in _parse(data, {}, notes):
+        table.add(shape, rows)
+    table.notes = tuple(notes)
+    return table
+
+
 def _parse(data: bytes, shapes: dict[int, Shape], notes: list[Note]) -> Iterator[tuple[Shape, bytearray]]:
     """Yield rows by shape, and add to the other two. On damage, yield the rows before it and then raise."""
     if len(data) % WORD_BYTES:
         raise FormatError("a page ends inside a word")
     found: dict[int, bytearray] = {}
-    at, end = 0, len(data) // WORD_BYTES
+    at, end, numbers = 0, len(data) // WORD_BYTES, set()
     while (at := gather(data, at, found)) < end:
         (tag,) = _TAG.unpack_from(data, at * WORD_BYTES)
         if tag in shapes and tag not in found:
@@ -256,7 +272,8 @@ def _parse(data: bytes, shapes: dict[int, Shape], notes: list[Note]) -> Iterator
             try:
                 if number == _NOTE_NUMBER:
                     notes.append(decode(_note_decoder, data[start : start + size], "note"))
-                else:
+                elif number not in numbers:  # Each slot of a relay's client defines its shapes again.
+                    numbers.add(number)
                     shape = decode(_shape_decoder, data[start : start + size], "shape")
                     shapes[number << 32 | shape.words] = shape
             except FormatError:

@@ -28,11 +28,18 @@ class RowSink(Protocol):
     def append(self, shape: Shape, row: bytes) -> Writer | None: ...
 
 
+class OwnSink(RowSink, Protocol):
+    """A `Recorder`, or what a relay's client has in its place."""
+
+    new_sink: Callable[[], RowSink] | None
+    successor: Callable[[], RowSink] | None
+
+
 class Recorder:
     def __init__(self, page: Page, on_full: Callable[[], object]) -> None:
         """`on_full` is called on a request's thread, to ask for an early cut or a warning."""
         self.page = page
-        self.heir: Callable[[], RowSink] | None = None
+        self.new_sink: Callable[[], RowSink] | None = None
         """Set in a forked child, where this recorder's page is the parent's."""
         self.successor: Callable[[], RowSink] | None = None
         """Set if the process's exit closes the stream, since the process may yet live on."""
@@ -49,8 +56,8 @@ class Recorder:
 
     def append(self, shape: Shape, row: bytes) -> Writer | None:
         """Store one row, or count it as dropped. Returns a writer for more rows of that shape."""
-        if self.heir:
-            return self.heir().append(shape, row)
+        if self.new_sink:
+            return self.new_sink().append(shape, row)
         with self._writing:
             while not self._closed:
                 try:
@@ -143,9 +150,9 @@ class Recorder:
             dropped = self._dropped
             return self._taken + uncut + dropped, dropped, uncut
 
-    def disown(self, heir: Callable[[], RowSink]) -> None:
-        """In a forked child: make every inherited writer fail, and send its rows to `heir` instead."""
-        self.heir = heir
+    def disown(self, new_sink: Callable[[], RowSink]) -> None:
+        """In a forked child: make every inherited writer fail, and send its rows to `new_sink` instead."""
+        self.new_sink = new_sink
         for page in self._pages():
             page.seal()
             page.memory.close()

@@ -15,13 +15,13 @@ import msgspec
 from switchback.clock import Fix
 from switchback.errors import FormatError
 from switchback.node.dating import Dating
-from switchback.wire.batch import Death, Dropped, Unrecorded
+from switchback.wire.batch import ClientChange, Death, Dropped, OwnSuspension, Unrecorded
 from switchback.wire.frames import decode
 from switchback.wire.limits import Count, Instant, Label, StreamId
 from switchback.wire.messages import Role
 
 MAGIC = b"SWCUT"
-VERSION = 3
+VERSION = 4
 """Earlier ones lack the last fields of `Progress` and `SpooledBatch`, and are read with their defaults."""
 _HEAD = struct.Struct("<5sBII")
 
@@ -43,6 +43,8 @@ class Origin(msgspec.Struct, frozen=True, array_like=True, gc=False):
     own_offset_us: Offset
     """Wall clock minus monotonic clock at birth: the node's timeline until it knows fleet time."""
     float32: tuple[str, ...] = ()
+    is_relay: bool = False
+    """Its `child_cuts` are of its clients' files, which the next relay takes over."""
 
 
 class Progress(msgspec.Struct, array_like=True, gc=False):
@@ -75,6 +77,16 @@ class Progress(msgspec.Struct, array_like=True, gc=False):
     """Not yet in a batch, and on the monotonic clock. None if the stream reports none."""
     unrecorded: tuple[Unrecorded, ...] | None = None
     """Not yet in a batch. None if the stream does not count its requests."""
+    suspensions: tuple[OwnSuspension, ...] = ()
+    """Not yet in a batch."""
+    clients: tuple[ClientChange, ...] = ()
+    clients_dropped: tuple[Dropped, ...] = ()
+    """These two are a relay's, not yet in a batch, and on the monotonic clock."""
+    answered_seq: Count = 0
+    """The batches before this one have had their answer. Giving one up does not move it."""
+    granted: tuple[int, int] | None = None
+    """The opening and the revision of the latest grant, which say who gave those answers."""
+    ack_signature: bytes = b""
 
 
 class SpooledBatch(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,4 +1,4 @@
-"""Which of a stream's rows are its forked children's, and what became of each child's. No I/O.
+"""Which of a stream's rows are its forked children's or its clients', and what became of those. No I/O.
 
 A batch is answered as a whole, and mixes the rows of a parent and its children. So the times of the
 children's rows are kept until their batch has its answer, which says what times were late.
@@ -11,9 +11,10 @@ from collections.abc import Iterable, Sequence
 
 from switchback.wire.batch import Rows
 from switchback.wire.messages import LateAnswer
+from switchback.wire.node_report import Names
 from switchback.wire.stamp import Stamp
 
-_Shape = tuple[tuple[Stamp, ...], tuple[str, ...]]
+_Shape = tuple[tuple[Stamp, ...], tuple[str, ...], Names | None]
 _Share = tuple[int, "array[int]"]
 """A child, and the times of some of its rows, in order."""
 
@@ -22,21 +23,23 @@ class Shares:
     def __init__(self) -> None:
         self.acknowledged = self.late = self.dropped = 0
         """Of all children. The spool's counts include these."""
+        self.acknowledged_of: Counter[int] = Counter()
         self.late_of: Counter[int] = Counter()
         self.dropped_of: Counter[int] = Counter()
         """By child."""
         self._unplaced: dict[_Shape, list[_Share]] = {}
         self._by_batch: dict[int, list[_Share]] = {}
 
-    def add(self, child: int, groups: Iterable[Rows]) -> None:
-        """These rows are in the cut that is being made."""
+    def add(self, child: int, groups: Iterable[Rows], rows_asked: Names | None = None) -> None:
+        """These rows are in the cut that is being made, in batches with that `rows_asked`."""
         for group in groups:
-            self._unplaced.setdefault(_shape_of(group), []).append((child, array("q", group.times_us)))
+            shares = self._unplaced.setdefault(_shape_of(group, rows_asked), [])
+            shares.append((child, array("q", group.times_us)))
 
-    def place(self, seq: int, groups: Sequence[Rows]) -> None:
+    def place(self, seq: int, groups: Sequence[Rows], rows_asked: Names | None = None) -> None:
         """The cut has made this batch."""
         for group in groups if self._unplaced else ():
-            for child, times_us in self._unplaced.get(_shape_of(group), ()):
+            for child, times_us in self._unplaced.get(_shape_of(group, rows_asked), ()):
                 inside = slice(
                     bisect_left(times_us, group.times_us[0]), bisect_right(times_us, group.times_us[-1])
                 )
@@ -64,6 +67,7 @@ class Shares:
                     bisect_left(times_us, to) - bisect_left(times_us, since) for since, to in late.spans_us
                 )
             self.acknowledged += len(times_us) - count
+            self.acknowledged_of[child] += len(times_us) - count
             if count:
                 self.late += count
                 self.late_of[child] += count
@@ -75,5 +79,5 @@ class Shares:
                 self.dropped_of[child] += len(times_us)
 
 
-def _shape_of(group: Rows) -> _Shape:
-    return group.stamps, tuple(group.columns)
+def _shape_of(group: Rows, rows_asked: Names | None) -> _Shape:
+    return group.stamps, tuple(group.columns), rows_asked

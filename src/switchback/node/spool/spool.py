@@ -10,24 +10,25 @@ before, so the server's last batch shows whose stream it has. The clone that fin
 
 import contextlib
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from zlib import crc32
 
 import msgspec
 
 from switchback.clock import Fix
-from switchback.node.dating import dating_of, in_doubt, is_set_back, vague_spans_us
+from switchback.node.dating import EVERY_EXPERIMENT, dating_of, is_set_back, vague_spans_us
 from switchback.node.spool.backlog import Backlog, Entry
-from switchback.node.spool.batching import keep_between, part_at, split, to_columns
+from switchback.node.spool.batching import keep_between, part_by_name, split, to_columns
 from switchback.node.spool.folder import Folder
 from switchback.node.spool.page import Page, Table, anonymous_memory
 from switchback.node.spool.records import Cut, Origin, Progress, SpooledBatch
 from switchback.node.spool.shares import Shares
 from switchback.node.stamper import FOREVER_US
-from switchback.spans import union
-from switchback.wire.batch import Death, Dropped, Rows, Unrecorded, decode_batch, encode_batch
+from switchback.spans import Spans
+from switchback.wire.batch import ClientChange, Death, Dropped, Rows, Unrecorded, decode_batch, encode_batch
 from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.messages import Ack, ExperimentGrant
+from switchback.wire.node_report import Names
 from switchback.wire.rounding import Use
 from switchback.wire.vouch import CacheReport
 
@@ -36,6 +37,7 @@ MIN_SPOOL_BYTES = 64 << 10
 MIN_PAGE_BYTES = 256 << 10
 MAX_PAGE_BYTES = 64 << 20
 BATCH_BYTES = 512 << 10
+_MAX_CLIENTS_DROPPED = MAX_GROUPS - 1
 
 
 def page_name(number: int) -> str:
@@ -63,6 +65,8 @@ class Spool:
         self.grants: tuple[ExperimentGrant, ...] = ()
         self.uses: tuple[Use, ...] | None = None
         """The last grant's, which say where the kept windows are."""
+        self.on_rows: Callable[[list[Rows]], None] | None = None
+        """Sees each cut's rows before they are in batches."""
         self._unproven = 0
         """Acknowledged in answers that were cut short, which have no checksum, since the last whole one."""
         self._fix: Fix | None = None
@@ -79,6 +83,15 @@ class Spool:
             progress.watermark_us = low_us = fix.then.low_us
             earlier_us = self.watermark_at_most_us(self.unanswered_seq)
             progress.taken_back = progress.next_seq, min(low_us, earlier_us or low_us)
+
+    def distrust_clock(self) -> None:
+        """For the rows of the next cut."""
+        self._was_set_back = True
+
+    def inherit_clock(self, earlier: Progress) -> None:
+        """Some rows that it will cut were stamped under an earlier stream, in this boot."""
+        self.progress.offset_us, self.progress.fix = earlier.offset_us, earlier.fix
+        self.grants = tuple(ExperimentGrant(*blocks, 0, 0, False, ()) for blocks in earlier.blocks)
 
     def watermark_at_most_us(self, seq: int) -> int | None:
         """None unless that batch's may have been taken back. Its bytes cannot change."""
@@ -124,33 +137,38 @@ class Spool:
         self.progress.unrecorded = tuple(Unrecorded(*key, change) for key, change in totals.items() if change)
 
     def cut(
-        self, table: Table, low_us: int | None, *, even_if_empty: bool, report: CacheReport | None = None
+        self,
+        table: Table,
+        low_us: int | None,
+        *,
+        even_if_empty: bool,
+        report: CacheReport | None = None,
+        apart: Mapping[Names, Table] = {},
     ) -> None:
         """Make batches of `table` and log them with `progress`, which the caller has brought up to date.
 
-        `low_us` is a lower bound of fleet time, taken before the rows were.
+        `low_us` is a lower bound of fleet time, taken before the rows were. The rows in `apart` are of
+        clients that have asked only for those experiments, so they get batches that say so.
         """
+        batches: list[SpooledBatch] = []
+        for asked, rows in apart.items():
+            its_report = msgspec.structs.replace(report or CacheReport(), rows_asked=asked)
+            batches += self.batches_of(self._own_columns(rows), None, False, cache=its_report)
+        groups = self._own_columns(table)
+        self.log(batches + self.batches_of(groups, low_us, even_if_empty or bool(apart), cache=report))
+        self.shares.end_cut()
+
+    def _own_columns(self, table: Table) -> list[Rows]:
+        """Without the rows that a clone may have too."""
         progress = self.progress
         if progress.shared_until_us and (shared := keep_between(table, progress.shared_until_us, FOREVER_US)):
             self.dropped += shared
             self.declare(Dropped(self.origin.born_us, progress.shared_until_us, shared))
-        self.cut_rows(self.columns_of(table), low_us, even_if_empty, cache=report)
-        self.shares.end_cut()
+        return self.columns_of(table)
 
     def columns_of(self, table: Table) -> list[Rows]:
         """With the times that the next cut gives them."""
         return to_columns(table, self._offset_us, self.progress.watermark_us or 0, self.origin.float32)
-
-    def cut_rows(
-        self,
-        groups: list[Rows],
-        low_us: int | None,
-        even_if_empty: bool,
-        lost: Sequence[Dropped] = (),
-        cache: CacheReport | None = None,
-    ) -> None:
-        """All in one record of the log."""
-        self.log(self.batches_of(groups, low_us, even_if_empty, lost, cache))
 
     def batches_of(
         self,
@@ -169,29 +187,30 @@ class Spool:
             call_id=cache.call_id,
             rows_asked=cache.rows_asked,
         )
-        vague, groups = self._part_vague(groups)
-        parts, held_us, final_us = list(split(vague, self._batch_bytes)), None, None
-        doubted = len(parts)
-        parts += list(split(groups, self._batch_bytes)) or [[]] * bool(doubted)
+        if self.on_rows and groups:
+            self.on_rows(groups)
+        parts, held_us, final_us = self._parts(groups), None, None
         if progress.offset_us is not None:
             held_us = progress.watermark_us or 0
             final_us = max(held_us, low_us or 0)
         batches: list[SpooledBatch] = []
+        while (
+            max(map(len, (progress.clients, progress.clients_dropped, progress.deaths or ()))) >= MAX_GROUPS
+        ):
+            batches.append(self._append(self._encode([], held_us, (), in_each), held_us))
         room_bytes = self.backlog.room_bytes
-        for index, part in enumerate(parts):
+        for index, (part, vague_for) in enumerate(parts):
             last = index == len(parts) - 1
             batch = (
                 self._encode(part, final_us, lost, cache)
                 if last
-                else self._encode(part, held_us, (), in_each)
+                else self._encode(part, held_us, (), in_each, vague_for)
             )
-            if index < doubted and progress.fix:
-                batch = msgspec.structs.replace(batch, dating=in_doubt(progress.fix))
             room_bytes -= len(batch.data)
             if room_bytes < 0 and part:
-                self._drop([rows for rest in parts[index:] for rows in rest], offset_us)
+                self._drop([rows for rest, _ in parts[index:] for rows in rest], offset_us)
                 break
-            self.shares.place(batch.seq, part)
+            self.shares.place(batch.seq, part, cache.rows_asked if cache else None)
             batches.append(self._append(batch, final_us if last else held_us))
         while (even_if_empty and not batches) or (progress.ended and self._has_more_to_tell):
             batches.append(self._append(self._encode([], final_us, lost, cache), final_us))
@@ -206,17 +225,25 @@ class Spool:
             self.remove_page(self.progress.page)  # Or else an adopter would cut its rows again.
         return written
 
-    def _part_vague(self, groups: list[Rows]) -> tuple[list[Rows], list[Rows]]:
+    def _parts(self, groups: list[Rows]) -> list[tuple[list[Rows], tuple[str, ...]]]:
+        """Each batch's rows, and the experiments for which their times are too vague. The last has none."""
+        vague = part_by_name(groups, self._vague_spans_us(groups))
+        sure = list(split(vague.pop(()), self._batch_bytes))
+        parts = [(part, names) for names, rows in vague.items() for part in split(rows, self._batch_bytes)]
+        return parts + [(part, ()) for part in sure or [[]] * bool(parts)]
+
+    def _vague_spans_us(self, groups: list[Rows]) -> dict[str, Spans]:
         """A source's rows stand for spans of time, and it dates them itself."""
         if (fix := self._fix or self.progress.fix) is None or self.origin.role == "source":
-            return [], groups
+            return {}
         ends_us = [rows.times_us[end] for rows in groups if len(rows.times_us) for end in (0, -1)]
-        spans_us = union(vague_spans_us(fix, self.uses, min(ends_us), max(ends_us))) if ends_us else ()
-        return part_at(groups, spans_us) if spans_us else ([], groups)
+        return vague_spans_us(fix, self.uses, min(ends_us), max(ends_us)) if ends_us else {}
 
     @property
     def _has_more_to_tell(self) -> bool:
-        return bool(self.progress.dropped or self.progress.deaths or self.progress.unrecorded)
+        progress = self.progress
+        of_clients = progress.clients or progress.clients_dropped
+        return bool(progress.dropped or progress.deaths or progress.unrecorded or of_clients)
 
     @property
     def _offset_us(self) -> int:
@@ -233,22 +260,31 @@ class Spool:
         watermark_us: int | None,
         lost: Sequence[Dropped] = (),
         cache: CacheReport | None = None,
+        vague_for: tuple[str, ...] = (),
     ) -> SpooledBatch:
         progress, offset_us = self.progress, self._offset_us
         seq, follows, floor_us = progress.next_seq, progress.checksum, progress.watermark_us or 0
-        if dropped := progress.dropped:
+        for dropped in filter(None, (progress.dropped, *progress.clients_dropped[:_MAX_CLIENTS_DROPPED])):
             from_us = max(dropped.from_us + offset_us, floor_us)
-            lost = *lost, Dropped(from_us, max(dropped.to_us + offset_us, from_us + 1), dropped.count)
+            to_us = max(dropped.to_us + offset_us, from_us + 1)
+            lost = *lost, Dropped(from_us, to_us, dropped.count, dropped.node)
         batch = decode_batch(encode_batch(self.origin.stream, seq, watermark_us, part, lost))
         deaths = progress.deaths and tuple(_shifted(each, offset_us) for each in progress.deaths[:MAX_GROUPS])
         unrecorded = progress.unrecorded and progress.unrecorded[:MAX_GROUPS]
         batch = msgspec.structs.replace(
-            batch, follows=follows, cache=cache, deaths=deaths, unrecorded=unrecorded
+            batch,
+            follows=follows,
+            cache=cache,
+            deaths=deaths,
+            unrecorded=unrecorded,
+            suspensions=progress.suspensions,
         )
+        if changes := progress.clients[:MAX_GROUPS]:
+            clients = (ClientChange(c.node, max(0, c.at_us + offset_us), c.has_left) for c in changes)
+            batch = msgspec.structs.replace(batch, clients=tuple(clients))
         data = msgspec.msgpack.encode(batch)
-        dating = progress.fix and dating_of(batch, progress.fix, self.grants, self.uses or ())
-        if dating and self._was_set_back:
-            dating = in_doubt(dating.fix)
+        vague_for = (EVERY_EXPERIMENT,) if self._was_set_back else vague_for
+        dating = progress.fix and dating_of(batch, progress.fix, self.grants, self.uses or (), vague_for)
         return SpooledBatch(seq, batch.count, watermark_us is None, data, follows, floor_us, dating)
 
     def _append(self, batch: SpooledBatch, watermark_us: int | None) -> SpooledBatch:
@@ -258,6 +294,9 @@ class Spool:
         progress.watermark_us, progress.dropped, progress.checksum = watermark_us, None, crc32(batch.data)
         progress.deaths = progress.deaths and progress.deaths[MAX_GROUPS:]
         progress.unrecorded = progress.unrecorded and progress.unrecorded[MAX_GROUPS:]
+        progress.suspensions = ()
+        progress.clients = progress.clients[MAX_GROUPS:]
+        progress.clients_dropped = progress.clients_dropped[_MAX_CLIENTS_DROPPED:]
         return batch
 
     def _drop(self, groups: list[Rows], offset_us: int) -> None:
@@ -307,6 +346,8 @@ class Spool:
             self.late += late_count
             self.acknowledged += entry.count - late_count
             self.backlog.remove(entry)
+        self.progress.answered_seq = min(ack.next_seq, self.unanswered_seq)
+        self.progress.ack_signature = ack.signature
         if ack.checksum is not None:
             self._unproven = 0
         elif late:
@@ -319,6 +360,7 @@ class Spool:
 
         The clone may deliver any row that has no answer here, so all of those are given up, and declared.
         """
+        self.backlog.settle_answered(self.progress.answered_seq)
         old, first = self.progress, self.backlog.first()
         floor_us = first.floor_us if first else old.watermark_us or 0
         from_us = min(max(floor_us - self._offset_us, self.origin.born_us), now_us)
@@ -329,7 +371,7 @@ class Spool:
             self.discard(entry)
         self.origin = msgspec.structs.replace(self.origin, stream=stream, born_us=from_us)
         old.next_seq, old.watermark_us, old.checksum, old.shared_until_us = 0, None, None, now_us + 1
-        old.taken_back = None
+        old.taken_back, old.answered_seq = None, 0
         if self.dropped > dropped_before:
             self.declare(Dropped(from_us, now_us + 1, self.dropped - dropped_before))
         self.cut(Table(), None, even_if_empty=True)

@@ -1,12 +1,14 @@
-"""A connection between two servers that has been taken over from HTTP, to carry large writes.
+"""A connection between two servers that has been taken over from HTTP, to carry writes.
 
 aiohttp copies a body twice on its way in, and spends a millisecond on a call. Here a message is its 4-byte
 length and its bytes, which TLS decrypts straight into their final buffer. A write is two messages, a `Place`
-and the frames. Its answer is one: empty once they are synced, or else why not.
+and the frames, unless those are in a shared buffer. Its answer is one: empty once they are synced, or else
+why not.
 """
 
 import asyncio
 from collections import deque
+from collections.abc import Callable
 
 import msgspec
 
@@ -14,26 +16,36 @@ from switchback.errors import UnavailableError
 from switchback.segments.pack import MAX_FRAME_BYTES
 
 UPGRADE = {"Connection": "Upgrade", "Upgrade": "tcp"}
+SHARES_BUFFER = "Switchback-Shares-Buffer"
+"""The header by which a server takes up the offer of one."""
 _LENGTH_BYTES = 4
 _MOST_UNREAD = 2
+_FIRST_BYTES = 32 << 10
+"""So much goes with the lengths, so that a small write wakes its server once."""
 _PIECE_BYTES = 256 << 10
 """TLS copies all that it is given twice, and keeps one of those buffers for as long as the connection."""
 
 
-class Place(msgspec.Struct, frozen=True, array_like=True):
+class Place(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     pack: str
     offset: int
+    shared_bytes: int = 0
+    """The size of the frames, if they are in the shared buffer."""
 
 
 class Channel(asyncio.BufferedProtocol):
     _empty: memoryview
     """The part of a length or a message that has yet to come."""
+    _filling: memoryview
 
     def __init__(self, transport: asyncio.Transport) -> None:
         self.open = True
+        self.room_for: Callable[[memoryview, int], memoryview | None] | None = None
+        """Where to put the message after the next, given the next and the size. It is asked only once."""
+        self._last: memoryview | None = None
         self._transport = transport
         self._former = transport.get_protocol()
-        self._unread: deque[bytearray] = deque()
+        self._unread: deque[memoryview] = deque()
         self._unsent: deque[memoryview] = deque()
         self._paused = False
         self._news = asyncio.Event()
@@ -44,13 +56,12 @@ class Channel(asyncio.BufferedProtocol):
         """Only the last may be large: the others are copied."""
         *small, last = messages
         lead = [len(message).to_bytes(_LENGTH_BYTES) + message for message in small]
-        for data in b"".join([*lead, len(last).to_bytes(_LENGTH_BYTES)]), last:
-            self._unsent += (
-                memoryview(data)[at : at + _PIECE_BYTES] for at in range(0, len(data), _PIECE_BYTES)
-            )
+        first, rest = last[:_FIRST_BYTES], memoryview(last)[_FIRST_BYTES:]
+        self._unsent.append(memoryview(b"".join([*lead, len(last).to_bytes(_LENGTH_BYTES), first])))
+        self._unsent += (rest[at : at + _PIECE_BYTES] for at in range(0, len(rest), _PIECE_BYTES))
         self._send_more()
 
-    async def receive(self) -> bytearray:
+    async def receive(self) -> memoryview:
         while not self._unread:
             if not self.open:
                 raise UnavailableError("the connection was lost")
@@ -79,6 +90,7 @@ class Channel(asyncio.BufferedProtocol):
         while not self._empty:
             if self._in_message:
                 self._unread.append(self._filling)
+                self._last = self._filling if self.room_for else None
                 self._news.set()
                 self._expect(None)
             elif (size := int.from_bytes(self._filling)) <= MAX_FRAME_BYTES and len(
@@ -105,5 +117,7 @@ class Channel(asyncio.BufferedProtocol):
     def _expect(self, message_bytes: int | None) -> None:
         """With None, a length."""
         self._in_message = message_bytes is not None
-        self._filling = bytearray(_LENGTH_BYTES if message_bytes is None else message_bytes)
-        self._empty = memoryview(self._filling)
+        size, room = _LENGTH_BYTES if message_bytes is None else message_bytes, None
+        if self._in_message and self.room_for and self._last is not None:
+            room, self.room_for = self.room_for(self._last, size), None
+        self._filling = self._empty = room or memoryview(bytearray(size))

@@ -14,7 +14,8 @@ from switchback.errors import UnavailableError
 from switchback.hedge import first_answer
 from switchback.segments import pack as packs
 from switchback.segments.expiry import Expiry
-from switchback.segments.layout import COPIES, layout_follower
+from switchback.segments.layout import COPIES, layout_follower, region_of
+from switchback.segments.replicated.census import Census
 from switchback.segments.replicated.folder import Disk
 from switchback.segments.replicated.inventory import Survey
 from switchback.segments.replicated.local import LocalPacks
@@ -39,9 +40,9 @@ class DiskHealth(msgspec.Struct, frozen=True, kw_only=True):
     packs: int
     """On this server, as are the two above."""
     short_packs: int | None
-    """In the whole install: with fewer than three whole copies on servers that answer (or than there are
-    servers), or in fewer zones than they could be. None until this server has checked its own files and
-    compared inventories."""
+    """Of those that this server holds or is offered: with fewer than three whole copies on servers that
+    answer (or than there are servers), or in fewer zones than they could be. None until it has checked its
+    own files and compared inventories."""
     lost_bytes: int
     """In the whole install: named by the logs, with no good copy on a server that answers."""
     logs_checked: bool = False
@@ -81,7 +82,9 @@ class DiskSegments:
         self._transport = transport
         self._layout = layout_follower(peers, copies_needed)
         self._writer = Writer(name, self._live, self._layout, rng)
-        self.survey = Survey(name, lambda: [name, *self._others()], self._live, self._layout)
+        self.survey = Survey(
+            name, lambda: [name, *self._others()], self._live, self._layout, self.local.offers
+        )
         self._repair = Repair(self.local, self.survey, self._live)
         self._checked: tuple[int | None, int] = None, 0
         """The changes after which the logs were last checked, and the bytes that were lost then."""
@@ -94,9 +97,10 @@ class DiskSegments:
         return await self._writer.put(kind, segments, group)
 
     async def get(self, ref: Ref) -> bytes:
-        named = self._others()
-        placed = (named[name] for name in self._layout().order(ref.pack, named))
-        others = sorted(placed, key=lambda peer: self._promise(peer, ref), reverse=True)
+        named, layout = self._others(), self._layout()
+        here = region_of(layout.zones.get(self._name, ""))
+        placed = (named[name] for name in layout.order(ref.pack, named))
+        others = sorted(placed, key=lambda peer: self._promise(peer, ref, here), reverse=True)
         asks = [functools.partial(read_checked, self._transport.to(peer), peer.name, ref) for peer in others]
         own = functools.partial(read_checked, self.local, self._name, ref)
         winner, segment = await self._own.or_else(ref, own, asks)
@@ -110,8 +114,11 @@ class DiskSegments:
 
     async def expire(self, expiry: Expiry) -> None:
         """Delete this server's copies of those packs, and neither repair nor report anyone's."""
-        self.survey.expire(expiry)
+        await self.survey.expire(expiry)
         await self.local.expire(expiry)
+
+    async def census(self) -> Census:
+        return await Census.of(self._live(), self.survey.views)
 
     def changes(self) -> int:
         """It grows whenever a last copy may have been lost, or found."""
@@ -126,12 +133,15 @@ class DiskSegments:
     def health(self) -> DiskHealth:
         local, survey, lost_bytes = self.local, self.survey, self._lost_bytes()
         damaged = {} if lost_bytes == 0 else survey.lost_bytes
-        known = survey.rounds > 1 and not local.unread
+        offered = (pack for pack in survey.offered() if pack not in local.copies)
+        known = not (survey.is_behind or local.unread)
         return DiskHealth(
             stored_bytes=local.stored_bytes,
             free_bytes=local.free_bytes,
             packs=len(local.copies),
-            short_packs=len(survey.short.union(damaged, local.unreadable)) if known else None,
+            short_packs=len(survey.short) + len({*damaged, *local.unreadable, *offered} - survey.short)
+            if known
+            else None,
             lost_bytes=self._checked[1],
             logs_checked=lost_bytes is not None,
             exposed_packs=len(survey.exposed),
@@ -156,11 +166,11 @@ class DiskSegments:
         others = {name: self._transport.to(peer) for name, peer in self._others().items() if peer.live}
         return {self._name: self.local, **others}
 
-    def _promise(self, peer: Peer, ref: Ref) -> tuple[bool, bool, bool]:
-        """Higher for a peer that is more likely to answer with the segment."""
+    def _promise(self, peer: Peer, ref: Ref, here: str) -> tuple[bool, ...]:
+        """Higher for a peer that is more likely to answer with the segment, and soon."""
         view = self.survey.views.get(peer.name)
         holds = view is not None and view.present and spans.end_of(view.good(ref.pack)) > 0
-        return peer.live, holds, peer.name == self._last_source
+        return peer.live, holds, region_of(peer.zone) == here, peer.name == self._last_source
 
 
 class OwnDisk:

@@ -24,9 +24,11 @@ MAX_WAITING_BYTES = 256 << 20
 CALL_BYTES = 32 << 10
 """What each call counts for besides its data, which bounds their number too."""
 DIRECT_FROM_BYTES = 128 << 10
-"""The whole pages of a larger write skip the page cache, which would zero, fill and free each of them."""
+"""The whole pages of a larger write skip the page cache, which would zero, fill and free each of them. So
+does a larger read that must come from the disk."""
 _DIRECT_CHUNK_BYTES = 2 << 20
 _LOCKS = 64
+_NAMES_REMEMBERED = 10_000
 
 
 class Space(NamedTuple):
@@ -121,15 +123,22 @@ class FolderDisk:
         make_folder(self._folder)
         self._made = True
 
+    def _open_to_write(self, name: str) -> int:
+        with contextlib.suppress(FileNotFoundError):
+            return os.open(f"{self._folder}/{name}", os.O_WRONLY)
+        self._make_folder()
+        return os.open(self._folder / name, os.O_WRONLY | os.O_CREAT, 0o600)
+
     def _write(self, name: str, offset: int, data: bytes) -> int:
         with self._naming:
-            self._make_folder()
-            file = os.open(self._folder / name, os.O_WRONLY | os.O_CREAT, 0o600)
+            file = self._open_to_write(name)
             try:
                 before = os.fstat(file).st_size
                 if before == 0 or name not in self._named:
                     self._named.discard(name)
                     sync(self._folder)
+                    if len(self._named) >= _NAMES_REMEMBERED:
+                        self._named.clear()
                     self._named.add(name)
             except OSError:
                 os.close(file)
@@ -152,8 +161,10 @@ class FolderDisk:
                 fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
                 for at in range(0, len(pages), _DIRECT_CHUNK_BYTES):
                     chunk = pages[at : at + _DIRECT_CHUNK_BYTES]
-                    self._aligned.buffer[: len(chunk)] = chunk
-                    _write_all(file, offset + done, self._aligned.buffer[: len(chunk)])
+                    if not isinstance(data.obj, mmap.mmap):  # A `WriteBuffer` is aligned already.
+                        self._aligned.buffer[: len(chunk)] = chunk
+                        chunk = self._aligned.buffer[: len(chunk)]
+                    _write_all(file, offset + done, chunk)
                     done += len(chunk)
             except OSError as error:
                 if error.errno != errno.EINVAL:  # which is how a file system says that it cannot
@@ -169,9 +180,29 @@ class FolderDisk:
         try:
             if not cached:
                 uncache(file, offset, size)
+                if (data := self._read_direct(file, offset, size)) is not None:
+                    return data
             return os.pread(file, size, offset)
         finally:
             os.close(file)
+
+    def _read_direct(self, file: int, offset: int, size: int) -> bytes | None:
+        """None if that is not worth it, or fails. The ordinary read then says what is wrong."""
+        if sys.platform != "linux" or size < DIRECT_FROM_BYTES:
+            return None
+        pieces, end, buffer = [], offset + size, self._aligned.buffer
+        try:
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+            for at in range(offset - offset % mmap.PAGESIZE, end, len(buffer)):
+                pages = buffer[: end + -end % mmap.PAGESIZE - at]
+                found = os.preadv(file, [pages], at)
+                pieces.append(bytes(pages[max(0, offset - at) : min(found, end - at)]))
+                if found < len(pages):
+                    break
+        except OSError:
+            fcntl.fcntl(file, fcntl.F_SETFL, 0)
+            return None
+        return b"".join(pieces)
 
     def _sizes(self) -> dict[str, int]:
         with self._naming:
@@ -180,7 +211,7 @@ class FolderDisk:
         with os.scandir(self._folder) as entries:
             for entry in entries:
                 with contextlib.suppress(FileNotFoundError):  # It has just expired.
-                    sizes[entry.name] = entry.stat().st_size
+                    sizes[sys.intern(entry.name)] = entry.stat().st_size
         return sizes
 
     def _space(self) -> Space:

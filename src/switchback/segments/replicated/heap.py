@@ -19,3 +19,9 @@ def keep_freed_buffers() -> None:
         libc = ctypes.CDLL(None)
         libc.mallopt(M_MMAP_THRESHOLD, LARGEST_BUFFER_BYTES)
         libc.mallopt(M_TRIM_THRESHOLD, KEPT_BYTES)
+
+
+def release_freed_pages() -> None:
+    """Python's small objects lie outside this heap, so they cannot use the room that large tables leave."""
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).malloc_trim(0)

@@ -1,9 +1,12 @@
 """Calls to other servers, over HTTPS. `server/http/peer.py` answers those about packs."""
 
 import asyncio
+import contextlib
 import functools
 import ssl
-from typing import NamedTuple
+from collections.abc import Sequence
+from typing import NamedTuple, TypeVar
+from urllib.parse import quote
 from weakref import WeakValueDictionary
 
 import aiohttp
@@ -12,20 +15,22 @@ import msgspec
 from switchback.errors import UnavailableError
 from switchback.http_client import excerpt
 from switchback.http_client.pooled import HttpClient
-from switchback.segments.replicated.channel import UPGRADE, Channel, Place
+from switchback.segments.replicated.channel import SHARES_BUFFER, UPGRADE, Channel, Place
 from switchback.segments.replicated.detached_calls import Errands
-from switchback.segments.replicated.transport import Inventory, Replica
+from switchback.segments.replicated.standing_calls import StandingCalls
+from switchback.segments.replicated.transport import Copy, Inventory, Replica
+from switchback.segments.replicated.write_buffer import WriteBuffer, offered
 from switchback.segments.store import Peer, SegmentKind
 
+T = TypeVar("T")
 ROOT = "/peer/v1"
-CHANNEL_FROM_BYTES = 128 << 10
-"""A smaller write is an ordinary call."""
 CHANNEL_USED_FOR_S = 45.0
 """Less than its server waits for a write."""
 GETS_AT_ONCE = 12
 """Of one kind, to one server."""
 _MOST_IDLE_CHANNELS = 4
 _INVENTORY = msgspec.msgpack.Decoder(Inventory)
+_COPIES = msgspec.msgpack.Decoder(dict[str, Copy])
 
 
 class _Opened(NamedTuple):
@@ -33,6 +38,14 @@ class _Opened(NamedTuple):
     response: aiohttp.ClientResponse
     """It holds the connection."""
     until_s: float
+    shared: WriteBuffer | None
+
+    def send(self, pack: str, offset: int, frames: bytes) -> None:
+        if self.shared and (room := self.shared.room_for(offset, len(frames))):
+            room[:] = frames
+            self.channel.send(msgspec.msgpack.encode(Place(pack, offset, len(frames))))
+        else:
+            self.channel.send(msgspec.msgpack.encode(Place(pack, offset)), frames)
 
     def close(self) -> None:
         self.channel.abort()
@@ -40,8 +53,11 @@ class _Opened(NamedTuple):
 
 
 class HttpsTransport:
-    def __init__(self, tls: ssl.SSLContext, server_token: str) -> None:
+    def __init__(self, tls: ssl.SSLContext, server_token: str, home: str = "") -> None:
+        """`home` is the server that this process belongs to."""
+        self._home = home
         self._http = HttpClient(tls, server_token)
+        self._standing = StandingCalls(self._http)
         self._idle: dict[tuple[str, str], list[_Opened]] = {}
         self._errands: WeakValueDictionary[tuple[str, str], Errands] = WeakValueDictionary()
         """Only those in use, since each start of a worker brings a new address."""
@@ -58,18 +74,21 @@ class HttpsTransport:
         """
         url, query = f"{peer.url}{ROOT}/{path}", {"server": peer.name, **query}
         call = functools.partial(self._http.call, peer.name, url, body, method=method, query=query)
-        if method != "GET":
-            return await call()
-        errands = self._errands.setdefault((peer.url, path.partition("/")[0]), Errands(GETS_AT_ONCE))
-        return await errands.run(call)
+        return await (self._errands_for(peer, path).run(call) if method == "GET" else call())
+
+    async def ask(self, peer: Peer, path: str, question: bytes, **query: str | int) -> bytes:
+        """As `call`, for what is asked again and again: see `StandingCalls.get`."""
+        url = f"{peer.url}{ROOT}/{path}?server={quote(peer.name, safe='')}"
+        call = functools.partial(self._standing.get, peer.name, url, question, query)
+        return await self._errands_for(peer, path).run(call)
 
     async def write(self, peer: Peer, pack: str, offset: int, frames: bytes) -> None:
         idle = self._idle.setdefault((peer.name, peer.url), [])
-        if len(frames) < CHANNEL_FROM_BYTES or not (opened := await self._channel(peer, idle)):
+        if not (opened := await self._channel(peer, idle)):
             await self.call(peer, "PUT", f"packs/{pack}", frames, offset=offset)
             return
         try:
-            opened.channel.send(msgspec.msgpack.encode(Place(pack, offset)), frames)
+            opened.send(pack, offset, frames)
             failure = await opened.channel.receive()
         except BaseException as error:
             for each in opened, *idle:  # The others would probably hang too.
@@ -82,7 +101,7 @@ class HttpsTransport:
         if len(idle) > _MOST_IDLE_CHANNELS:
             idle.pop(0).close()
         if failure:
-            raise UnavailableError(f"{peer.name} refused: {excerpt(failure)}")
+            raise UnavailableError(f"{peer.name} refused: {excerpt(bytes(failure))}")
 
     async def close(self) -> None:
         for errands in list(self._errands.values()):
@@ -90,7 +109,11 @@ class HttpsTransport:
         for idle in self._idle.values():
             while idle:
                 idle.pop().close()
+        self._standing.close()
         await self._http.close()
+
+    def _errands_for(self, peer: Peer, path: str) -> Errands:
+        return self._errands.setdefault((peer.url, path.partition("/")[0]), Errands(GETS_AT_ONCE))
 
     async def _channel(self, peer: Peer, idle: list[_Opened]) -> _Opened | None:
         """None if the server will not open one. The ordinary call then works, or says why not."""
@@ -100,9 +123,12 @@ class HttpsTransport:
                 return opened
             opened.close()
         url, query = f"{peer.url}{ROOT}/channel", {"server": peer.name}
-        response = await self._http.start(peer.name, "GET", url, query=query, headers=UPGRADE)
+        with offered() if peer.name == self._home else contextlib.nullcontext() as offer:
+            query |= {"buffer": offer[0]} if offer else {}
+            response = await self._http.start(peer.name, "GET", url, query=query, headers=UPGRADE)
         if response.status == 101 and response.connection and (transport := response.connection.transport):
-            return _Opened(Channel(transport), response, now_s + CHANNEL_USED_FOR_S)
+            shared = offer[1] if offer and SHARES_BUFFER in response.headers else None
+            return _Opened(Channel(transport), response, now_s + CHANNEL_USED_FOR_S, shared)
         response.release()
         return None
 
@@ -110,6 +136,7 @@ class HttpsTransport:
 class _Remote:
     def __init__(self, transport: HttpsTransport, peer: Peer) -> None:
         self._call = functools.partial(transport.call, peer)
+        self._ask = functools.partial(transport.ask, peer)
         self._write = functools.partial(transport.write, peer)
         self._name = peer.name
 
@@ -128,8 +155,16 @@ class _Remote:
     async def scrub(self) -> None:
         await self._call("POST", "scrub")
 
-    async def inventory(self, run: str, cursor: int) -> Inventory:
+    async def inventory(self, run: str, cursor: int, asker: str = "") -> Inventory:
+        question = msgspec.msgpack.encode((run, cursor, asker))
+        answer = await self._ask("inventory", question, run=run, cursor=cursor, asker=asker)
+        return self._decoded(_INVENTORY, answer)
+
+    async def look_up(self, names: Sequence[str]) -> dict[str, Copy]:
+        return self._decoded(_COPIES, await self._call("POST", "copies", msgspec.msgpack.encode(names)))
+
+    def _decoded(self, decoder: "msgspec.msgpack.Decoder[T]", answer: bytes) -> T:
         try:
-            return _INVENTORY.decode(await self._call("GET", "inventory", run=run, cursor=cursor))
+            return decoder.decode(answer)
         except msgspec.DecodeError as error:
             raise UnavailableError(f"{self._name} sent a malformed inventory: {error}") from error

@@ -1,8 +1,8 @@
-"""Who has what: every server's inventory, and from it the packs that this server should fill.
+"""Which of this server's packs lack a copy, and who should make it.
 
-Servers ask each other only for what changed, and only changed packs are judged again, so a round costs the
-same with 50 packs as with 50,000. Each server decides for itself and only ever pulls. Two that disagree for
-a moment make one copy too many, which is harmless.
+Each holder of a pack chooses for itself. A chosen server that has some of the pack has chosen itself too. One
+that has none is offered it. Either way it pulls. Two that disagree for a moment make one copy too many, which
+is harmless. Only changed packs are judged again, so a round costs the same with 50 packs as with a million.
 
 A pack is measured against what was known of it one round earlier. Otherwise every pack that is being
 written would look short of copies, by the writes that are on their way.
@@ -10,169 +10,162 @@ written would look short of copies, by the writes that are on their way.
 
 import asyncio
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field
-from typing import Any
+from typing import NamedTuple
 
 from switchback import spans
-from switchback.errors import UnavailableError
 from switchback.segments.expiry import Expiry
 from switchback.segments.layout import Layout
-from switchback.segments.replicated.local import PACKS_PER_TURN
-from switchback.segments.replicated.transport import NO_COPY, Copy, Replica
+from switchback.segments.pack import kind_of
+from switchback.segments.replicated.offers import Offers, Urgency
+from switchback.segments.replicated.transport import NO_COPY, Copy, Offer, Replica
+from switchback.segments.replicated.turns import in_turns
+from switchback.segments.replicated.views import Views
 from switchback.spans import Spans
 
-INVENTORY_TIMEOUT_S = 3.0
 ABSENCE_S = 60.0
 """A server may be away this long, as for a restart, before others take over its share of the packs."""
+PACKS_PER_ROUND = 100_000
+"""More wait for the next, so that the views stay fresh."""
 
 
-@dataclass
-class View:
-    seen_s: float
-    present: bool = False
-    writable: bool = True
-    run: str = ""
-    cursor: int = 0
-    lost_bytes: int | None = None
-    unscrubbed: int | None = None
-    """Both as in `Inventory`."""
-    copies: dict[str, Copy] = field(default_factory=dict)
-
-    def good(self, pack: str) -> Spans:
-        return self.copies.get(pack, NO_COPY).good
+class _Standing(NamedTuple):
+    present: bool
+    writable: bool
+    expected: bool
 
 
-class Survey:
+class Survey(Views):
     def __init__(
         self,
         name: str,
         members: Callable[[], Sequence[str]],
         live: Callable[[], Mapping[str, Replica]],
         layout: Callable[[], Layout],
+        offers: Offers | None = None,
     ) -> None:
-        self.views: dict[str, View] = {}
+        """Only a server has `offers`."""
+        super().__init__(name, members, live, is_server=offers is not None)
         self.rounds = 0
-        self.changes = 0
-        """How often a server has come, gone or restarted, or a copy has been damaged or mended."""
+        self.is_behind = True
+        """Some changes have waited for more than a round."""
         self.short: set[str] = set()
         self.exposed: set[str] = set()
         """Those of the short that lack even the copies of an acknowledgement."""
         self.lost_bytes: dict[str, int] = {}
         """By pack: damaged somewhere, and good on no server that answers. They may be orphans."""
-        self.wanted: dict[str, tuple[int, Spans]] = {}
-        """By pack that this server should fill: how many whole copies there are, and what to have."""
-        self.stopgaps: set[str] = set()
-        """Those of them that are safe already, and that lack a zone which this server's copy cannot give."""
-        self._name = name
-        self._members = members
-        self._live = live
+        self.wanted: dict[str, Offer] = {}
+        """The packs that this server has chosen to fill."""
+        self._offers = offers or Offers()
         self._current_layout = layout
         self.layout = layout()
         """As of the last round."""
-        self._standing: list[tuple[str, bool, bool, bool]] = []
-        self._changed: set[str] = set()
+        self._standing: dict[str, _Standing] = {}
         self._earlier: dict[str, Spans] = {}
-        self._expiry = Expiry()
-        self._looking = asyncio.Lock()
+        self._has_backlog = True
 
-    def expire(self, expiry: Expiry) -> None:
-        if expiry != self._expiry:
-            self._expiry = expiry
-            self.short = {pack for pack in self.short if not expiry.covers(pack)}
-            self.exposed &= self.short
-            self.stopgaps &= self.short
-            tables: list[dict[str, Any]] = [self.lost_bytes, self.wanted]
-            for by_pack in tables + [view.copies for view in self.views.values()]:
-                for pack in list(filter(expiry.covers, by_pack)):
-                    del by_pack[pack]
+    async def expire(self, expiry: Expiry) -> None:
+        if expiry == self._expiry:
+            return
+        self.changes += expiry.given_up != self._expiry.given_up
+        self._expiry = expiry
+        for view in [view for name, view in self.views.items() if self._tracks_all or name == self._name]:
+            async for pack in in_turns(view.copies):
+                if expiry.covers(pack):
+                    self._forget_findings(pack)
+                    for each in self.views.values():
+                        each.copies.pop(pack, None)
 
-    def holders(self, pack: str, where: Spans) -> list[str]:
-        """The servers that answer, and have all of those bytes."""
-        return [name for name, v in self.views.items() if v.present and not spans.minus(where, v.good(pack))]
+    def offered(self) -> dict[str, Offer]:
+        offers = (view.offers for view in self.views.values() if view.present and view.offers)
+        return {
+            pack: offer for some in offers for pack, offer in some.items() if not self._expiry.covers(pack)
+        }
 
-    @property
-    def all_answer(self) -> bool:
-        return all(view.present for view in self.views.values())
-
-    def held(self, pack: str) -> Spans:
-        """What has a good copy on some server that answers."""
-        return spans.union(*(view.good(pack) for view in self.views.values() if view.present))
-
-    async def look(self) -> None:
-        """Bring the views up to date."""
-        async with self._looking:
-            now_s, live, before = asyncio.get_running_loop().time(), self._live(), self.views.keys()
-            self.views = {name: self.views.get(name) or View(now_s) for name in self._members()}
-            self.changes += before != self.views.keys()
-            await asyncio.gather(*(self._ask(view, live.get(name)) for name, view in self.views.items()))
+    def to_fetch(self, pack: str, source: str) -> Spans:
+        """What this server should have of the pack, and that one can give."""
+        if not (view := self.views.get(source)) or not view.present or self._expiry.covers(pack):
+            return ()
+        if pack in self.wanted:
+            return spans.common(self.wanted[pack].spans, view.good(pack))
+        return view.offers[pack].spans if view.offers and pack in view.offers else ()
 
     async def round(self) -> None:
         now_s = asyncio.get_running_loop().time()
-        await self.look()
-        expected = {name: view for name, view in self.views.items() if now_s - view.seen_s < ABSENCE_S}
-        standing = [(name, v.present, v.writable, name in expected) for name, v in sorted(self.views.items())]
-        changed, self._changed = self._changed, set()
-        if (standing, layout := self._current_layout()) != (self._standing, self.layout):
-            self._standing, self.layout = standing, layout
-            changed.update(self.short, self.lost_bytes, *(view.copies for view in self.views.values()))
-
+        await self.look(None if self._earlier else self.told())
+        await self._follow_servers(now_s)
+        changed = {self._changed.popitem()[0] for _ in range(min(len(self._changed), PACKS_PER_ROUND))}
         earlier, self._earlier = self._earlier, {}
-        for count, pack in enumerate(sorted(changed | earlier.keys()), 1):
-            whole = spans.union(*(view.good(pack) for view in self.views.values()))
+        async for pack in in_turns(sorted(changed | earlier.keys())):
+            copies = self.copies(pack)
+            goods = {copy.good for copy in copies.values()}
+            whole = goods.pop() if len(goods) == 1 else spans.union(*goods)
             if pack in changed:
                 self._earlier[pack] = whole
-            if pack in earlier:
-                self._judge(pack, spans.common(earlier[pack], whole), expected)
-            if count % PACKS_PER_TURN == 0:
-                await asyncio.sleep(0)
+            if (before := earlier.get(pack)) is not None:
+                self._judge(pack, whole if before == whole else spans.common(before, whole), copies)
+        self.is_behind, self._has_backlog = self._has_backlog or bool(self._changed), bool(self._changed)
+        self._changed = self._changed or {}  # An emptied dict keeps its room.
         self.rounds += 1
 
-    async def _ask(self, view: View, replica: Replica | None) -> None:
-        more = present = replica is not None
-        try:
-            while replica is not None and more:
-                async with asyncio.timeout(INVENTORY_TIMEOUT_S):
-                    inventory = await replica.inventory(view.run, view.cursor)
-                if inventory.run != view.run:
-                    self._changed.update(view.copies)
-                    view.copies = {}
-                    self.changes += 1
-                copies = {p: copy for p, copy in inventory.copies.items() if not self._expiry.covers(p)}
-                self.changes += any(
-                    c.damaged != view.copies.get(p, NO_COPY).damaged for p, c in copies.items()
-                )
-                view.copies.update(copies)
-                self._changed.update(copies)
-                view.run, view.cursor, view.writable = inventory.run, inventory.cursor, inventory.writable
-                view.seen_s, view.lost_bytes = asyncio.get_running_loop().time(), inventory.lost_bytes
-                view.unscrubbed, more = inventory.unscrubbed, inventory.more
-        except (TimeoutError, UnavailableError):
-            present = False
-        self.changes += present != view.present
-        view.present = present
+    async def _follow_servers(self, now_s: float) -> None:
+        """Note the packs that a change to the servers may bear on."""
+        before, layout = self._standing, self._current_layout()
+        self._standing = {
+            name: _Standing(view.present, view.writable, now_s - view.seen_s < ABSENCE_S)
+            for name, view in self.views.items()
+        }
+        if (before, layout) != (self._standing, self.layout):
+            moved = [n for n, its in self._standing.items() if layout != self.layout or its != before.get(n)]
+            self.layout = layout
+            for some in self.short, self.lost_bytes, self.wanted, *(self.views[n].copies for n in moved):
+                async for pack in in_turns(some):
+                    self._changed[pack] = None
 
-    def _judge(self, pack: str, whole: Spans, expected: Mapping[str, View]) -> None:
-        missing = {name: spans.length(spans.minus(whole, v.good(pack))) for name, v in self.views.items()}
-        holders = [name for name, view in self.views.items() if view.present and not missing[name]]
-        damaged = spans.union(*(view.copies.get(pack, NO_COPY).damaged for view in self.views.values()))
-        lost_bytes = spans.length(spans.minus(damaged, self.held(pack))) if damaged else 0
-
-        self.short.discard(pack)
-        self.exposed.discard(pack)
-        self.stopgaps.discard(pack)
+    def _forget_findings(self, pack: str) -> None:
+        if pack in self.short:
+            self.short.remove(pack)
+            self.exposed.discard(pack)
+            self._offers.withdraw(pack)
         self.lost_bytes.pop(pack, None)
         self.wanted.pop(pack, None)
-        if self._expiry.covers(pack):
+
+    def _judge(self, pack: str, whole: Spans, copies: Mapping[str, Copy]) -> None:
+        self._forget_findings(pack)
+        damaged = [copy.damaged for copy in copies.values() if copy.damaged]
+        if damaged and (lost := spans.minus(spans.union(*damaged), self.held(pack))):
+            self.lost_bytes[pack] = spans.length(lost)
+        if not whole:
             return
-        if lost_bytes:
-            self.lost_bytes[pack] = lost_bytes
-        if whole and not self.layout.is_whole(holders):
+        layout, standing = self.layout.for_pack(pack), self._standing
+        complete = [
+            n for n, copy in copies.items() if copy.good == whole or not spans.minus(whole, copy.good)
+        ]
+        holders = [name for name in complete if standing[name].present]
+        if is_short := not layout.is_whole(holders):
             self.short.add(pack)
-            if not self.layout.is_safe(self.holders(pack, spans.common(whole, self.held(pack)))):
+            if not layout.is_safe(holders) and not layout.is_safe(
+                self.holders(pack, spans.common(whole, self.held(pack)))
+            ):
                 self.exposed.add(pack)
-        if missing[self._name]:
-            able = [name for name, view in expected.items() if view.writable or not missing[name]]
-            if self._name in (chosen := self.layout.holders(pack, able, missing.__getitem__)):
-                self.wanted[pack] = (len(holders), whole)
-                if self.layout.is_safe(holders) and not self.layout.is_whole(chosen):
-                    self.stopgaps.add(pack)
+        may_offer = is_short and not layout.is_whole([name for name in complete if standing[name].expected])
+        if not (self._is_server and (may_offer or self._name not in complete)):
+            return
+        chosen = self._choose(pack, whole, copies)
+        is_stopgap = layout.is_safe(holders) and not layout.is_whole(chosen)
+        for name in (each for each in chosen if each not in complete):
+            if name == self._name:
+                self.wanted[pack] = Offer(whole, len(holders), is_stopgap)
+            elif may_offer and name not in copies and copies.get(self._name, NO_COPY).good:
+                self._offers.add(pack, name, Urgency(is_stopgap, len(holders), kind_of(pack)))
+
+    def _choose(self, pack: str, whole: Spans, copies: Mapping[str, Copy]) -> list[str]:
+        """Whoever lacks the pack's end may not be written to, and would then never be done."""
+        size, ranks = spans.length(whole), {}
+        able = {name for name, its in self._standing.items() if its.expected and its.writable}
+        for name, copy in copies.items():
+            missing = spans.length(spans.minus(whole, copy.good))
+            lead = spans.end_of(copy.good) - spans.end_of(whole)
+            ranks[name] = -1 if lead > 0 else missing + (size if lead < 0 else 0)
+            if self._standing[name].expected and not missing:
+                able.add(name)
+        return self.layout.holders(pack, able, lambda name: ranks.get(name, 2 * size))

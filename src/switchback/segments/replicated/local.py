@@ -10,18 +10,23 @@ deleted only when it has expired, or when its file cannot be written and two oth
 import asyncio
 import contextlib
 import errno
-import itertools
 import logging
 import math
-from collections.abc import AsyncIterator, Callable, Iterator
+import sys
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from itertools import filterfalse
+from zlib import crc32
 
 from switchback import spans
 from switchback.errors import DiskFullError, UnavailableError
 from switchback.segments import pack as packs
 from switchback.segments.expiry import Expiry
 from switchback.segments.replicated import index
+from switchback.segments.replicated.change_order import ChangeOrder
 from switchback.segments.replicated.folder import Disk
-from switchback.segments.replicated.transport import NO_COPY, Copy, Inventory
+from switchback.segments.replicated.offers import Offers
+from switchback.segments.replicated.transport import NO_COPY, Copy, Inventory, Offer
+from switchback.segments.replicated.turns import in_turns
 from switchback.segments.store import SegmentKind
 from switchback.spans import Spans
 
@@ -33,8 +38,6 @@ METADATA_SHARE = 4
 """Kept packs leave a quarter of it, for etcd or SQLite on the same disk. The rest is the room for sealing."""
 SPACE_AGE_S = 1.0
 INVENTORY_PAGE = 5000
-PACKS_PER_TURN = 500
-"""Of the event loop, in a walk over all packs."""
 PROBE_FILE = "probe"
 PROBE_BYTES = 4096
 
@@ -46,11 +49,17 @@ def reserve_bytes(total_bytes: int) -> int:
     return min(MAX_RESERVE_BYTES, total_bytes // 10)
 
 
+def inventory_number(run: str, changes: int, writable: bool, lost_bytes: int | None) -> int:
+    """Whoever has an inventory with the same number need not ask for another."""
+    return crc32(f"{run} {changes} {writable} {lost_bytes}".encode())
+
+
 class LocalPacks:
     def __init__(self, name: str, disk: Disk, run: str, lost_bytes: Callable[[], int | None]) -> None:
         self.name = name
         self.run = run
         self.copies: dict[str, Copy] = {}
+        self.offers = Offers()
         self.stored_bytes = 0
         self.free_bytes = 0
         self.full = False
@@ -67,12 +76,11 @@ class LocalPacks:
         """Packs that a command wants read now, each with a token of the latest request."""
         self.damages = 0
         """How often good bytes have been found damaged or gone."""
-        self.relist_wanted = False
+        self.relist_wanted = asyncio.Event()
         """Somebody new has asked for the inventory, and is told of no losses until the folder is listed."""
         self._lost_bytes = lost_bytes
         self._disk = disk
-        self._changed_at: dict[str, int] = {}
-        """In the order of the changes."""
+        self._order = ChangeOrder()
         self._changes = 0
         self._discarding = ""
         self._discards = 0
@@ -107,15 +115,14 @@ class LocalPacks:
                 sizes = await self._disk.sizes()
             saved = await index.load(self._disk, sizes)
             self._sequence, self.scrubbed = saved.sequence, saved.scrubbed
-            for count, pack in enumerate(sorted({*saved.copies, *filter(packs.is_name, sizes)}), 1):
+            unlisted = filter(packs.is_name, filterfalse(saved.copies.__contains__, sizes))
+            async for pack in in_turns([*saved.copies, *unlisted]):
                 size = min(sizes.get(pack, 0), packs.MAX_PACK_BYTES)
                 if pack in saved.copies:
                     self._set(pack, saved.copies[pack])
                     self._notice_size(pack, saved.copies[pack], size)
                 if unread := spans.minus(((0, size),), self.copy(pack).good):
                     self.unread[pack] = unread
-                if count % PACKS_PER_TURN == 0:
-                    await asyncio.sleep(0)
             self._opened = True
 
     def copy(self, pack: str) -> Copy:
@@ -155,17 +162,45 @@ class LocalPacks:
         await self.open()
         self.unscrubbed = dict.fromkeys(self.copies, object())
 
-    async def inventory(self, run: str, cursor: int) -> Inventory:
+    async def inventory(self, run: str, cursor: int, asker: str = "") -> Inventory:
         await self.open()
         since = cursor if run == self.run else 0
-        self.relist_wanted |= run != self.run
-        changed = list(itertools.takewhile(lambda it: it[1] > since, reversed(self._changed_at.items())))
-        page, more = changed[::-1][:INVENTORY_PAGE], len(changed) > INVENTORY_PAGE
-        copies = {pack: self.copies[pack] for pack, _ in page}
-        lost_bytes = None if self.relist_wanted else self._lost_bytes()
-        cursor = page[-1][1] if page else since
-        unscrubbed = len(self.unscrubbed) + len(self.unread)
-        return Inventory(self.run, cursor, copies, more, self.writable, lost_bytes, unscrubbed)
+        if run != self.run:
+            self.relist_wanted.set()
+        changed, cursor = self._order.after(since, INVENTORY_PAGE)
+        more = cursor < self._order.latest
+        offers = {
+            pack: Offer(self.copy(pack).good, urgency.copies, urgency.is_stopgap)
+            for pack, urgency in self.offers.first_for("" if more else asker)
+        }
+        return Inventory(
+            run=self.run,
+            cursor=cursor,
+            copies=self._copies_of(changed),
+            more=more,
+            writable=self.writable,
+            lost_bytes=self._told_lost_bytes(),
+            unscrubbed=len(self.unscrubbed) + len(self.unread),
+            unread=bool(self.unread),
+            last_cursor=self._order.latest,
+            damages=self.damages,
+            offers=offers,
+            offers_changed=self.offers.changed,
+        )
+
+    async def look_up(self, names: Sequence[str]) -> dict[str, Copy]:
+        await self.open()
+        return self._copies_of(names)
+
+    def _copies_of(self, names: Sequence[str]) -> dict[str, Copy]:
+        return {pack: self.copies[pack] for pack in names if pack in self.copies}
+
+    def inventory_number(self) -> int:
+        changes = self._order.latest + self.offers.changed
+        return inventory_number(self.run, changes, self.writable, self._told_lost_bytes())
+
+    def _told_lost_bytes(self) -> int | None:
+        return None if self.relist_wanted.is_set() else self._lost_bytes()
 
     async def examine(self, pack: str, where: Spans) -> AsyncIterator[int]:
         """Read from the disk itself, and correct what is known. Yields the bytes read, for pacing."""
@@ -193,9 +228,9 @@ class LocalPacks:
         before = dict(self.copies)
         with self._watching():
             sizes = await self._disk.sizes()
-        for pack, copy in before.items():
-            self._notice_size(pack, copy, sizes.get(pack, 0))
-        self.relist_wanted = False
+        async for pack in in_turns(before):
+            self._notice_size(pack, before[pack], sizes.get(pack, 0))
+        self.relist_wanted.clear()
 
     async def expire(self, expiry: Expiry) -> None:
         """A pack is forgotten before it is deleted, so that nothing takes its absence for damage."""
@@ -203,16 +238,18 @@ class LocalPacks:
             return
         await self.open()
         self._expiry, self._swept = expiry, True
-        for pack in list(filter(expiry.covers, self.copies)):
-            self.stored_bytes -= spans.length(self.copies.pop(pack).good)
-            del self._changed_at[pack]
-            self._changes += 1
+        async for pack in in_turns(self.copies):
+            if expiry.covers(pack):
+                self.stored_bytes -= spans.length(self.copies.pop(pack, NO_COPY).good)
+                self._changes += 1
+        await self._order.keep_only(self.copies)
         for doubtful in (self.unread, self.unreadable):
             for pack in list(filter(expiry.covers, doubtful)):
                 del doubtful[pack]
         try:
-            for pack in filter(expiry.covers, filter(packs.is_name, await self._disk.sizes())):
-                await self._disk.delete(pack)
+            async for pack in in_turns(await self._disk.sizes()):
+                if pack not in self.copies and packs.is_name(pack) and expiry.covers(pack):
+                    await self._disk.delete(pack)
         except OSError as error:
             self._swept = False
             raise UnavailableError(f"{self.name} cannot delete expired packs: {error}") from error
@@ -306,10 +343,9 @@ class LocalPacks:
             self._swept = False
             return
         self.stored_bytes += spans.length(copy.good) - spans.length(self.copy(pack).good)
-        self.copies[pack] = copy
+        self.copies[pack := sys.intern(pack)] = copy
         self._changes += 1
-        self._changed_at.pop(pack, None)
-        self._changed_at[pack] = self._changes
+        self._order.note(pack)
 
     @contextlib.contextmanager
     def _watching(self) -> Iterator[None]:

@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 
 from switchback.errors import UnavailableError
 from switchback.segments import pack as packs
-from switchback.segments.layout import layout_follower
+from switchback.segments.layout import layout_follower, region_of
 from switchback.segments.replicated.disks import CLOSE_GRACE_S, OwnDisk, read_checked
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.transport import Replica, Transport
@@ -54,8 +54,10 @@ class RemoteSegments:
             return found
         first = self._sources.get(ref.pack, "" if self._disk else self._home)
         named = {peer.name: peer for peer in self._peers()}
-        order = self._layout().order(ref.pack, named, lambda name: name != first)
-        peers = sorted((named[name] for name in order), key=lambda peer: not peer.live)
+        layout = self._layout()
+        order = layout.order(ref.pack, named, lambda name: name != first)
+        here = region_of(layout.for_pack(ref.pack).zones.get(self._home, ""))  # Empty outside a pack's home.
+        peers = sorted(map(named.__getitem__, order), key=lambda p: (not p.live, region_of(p.zone) != here))
         asks = [functools.partial(self._read, peer, ref) for peer in peers]
         winner, segment = await self._own.or_else(ref, functools.partial(self._read_disk, ref), asks)
         if winner is not None:

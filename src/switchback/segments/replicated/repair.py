@@ -1,23 +1,26 @@
 """The background work that keeps three good copies of every pack, with no operator.
 
-Four loops share only what `LocalPacks` and the `Survey` know, so a long one delays no other:
-the survey finds what is missing, the refill fetches it, the scrub finds damage that nobody reads, and the
-upkeep watches the disk and saves the index.
+Five loops share only what `LocalPacks` and the `Survey` know, so a long one delays no other:
+the survey finds what is missing, the refill fetches it, the scrub finds damage that nobody reads, the
+upkeep watches the disk and saves the index, and the last lists the folder for whoever waits on that.
 """
 
 import asyncio
 import contextlib
 import functools
+import heapq
 import logging
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 
 from switchback import spans
 from switchback.errors import UnavailableError
+from switchback.periods import next_period
 from switchback.segments import pack as packs
 from switchback.segments.replicated.inventory import Survey
 from switchback.segments.replicated.local import LocalPacks
 from switchback.segments.replicated.transport import Replica
+from switchback.segments.replicated.turns import in_turns
 from switchback.segments.replicated.writer import SLOWEST_BYTES_PER_S
 from switchback.spans import Spans
 
@@ -26,6 +29,8 @@ FETCH_TIMEOUT_S = 4.0
 REFILL_BYTES_PER_S = 128 << 20
 REFILL_PLAN_S = 30.0
 """After this long the refill chooses again, in case some pack has become more urgent."""
+PLAN_PACKS = 5000
+"""The refill and the scrub put this many in order at a time."""
 SCRUB_BYTES_PER_S = 32 << 20
 SCRUB_MEAN_BYTES_PER_S = 1 << 20
 """The rest after a scrub is what it would have taken at this rate, within the two bounds below."""
@@ -53,7 +58,7 @@ class Repair:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            for step in (self._survey.round, self._refill, self._scrub, self._upkeep):
+            for step in (self._survey.round, self._refill, self._scrub, self._upkeep, self._relist_if_asked):
                 group.create_task(self._repeat(step))
 
     async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
@@ -63,7 +68,7 @@ class Repair:
                 await step()
             except UnavailableError as error:
                 log.debug("repair will try again: %s", error)
-            await asyncio.sleep(ROUND_S)
+            await next_period(ROUND_S)
 
     async def _salvage(self) -> None:
         """Find the frames that are on this disk already."""
@@ -85,24 +90,24 @@ class Repair:
     async def _refill(self) -> None:
         await self._replace_unwritable()
         await self._salvage()
-        wanted = self._survey.wanted
+        survey, wanted = self._survey, self._survey.offered() | self._survey.wanted
         sources = [(name, replica) for name, replica in self._live().items() if name != self._local.name]
         until_s = _now_s() + REFILL_PLAN_S
+        has_room = self._local.has_room_for_stopgaps
+        due = (p for p, offer in wanted.items() if (has_room or not offer.is_stopgap) and not self._rests(p))
         # The fewest copies first, and among those the seals, whose kind sorts first.
-        due = (pack for pack in wanted if not self._rests(pack))
-        for pack in sorted(due, key=lambda pack: (pack in self._unwritable, wanted[pack][0], pack)):
+        order = heapq.nsmallest(PLAN_PACKS, due, lambda p: (p in self._unwritable, wanted[p].copies, p))
+        async for pack in in_turns(order):
             if not self._local.writable or _now_s() > until_s:
                 return
-            if pack in self._survey.stopgaps and not self._local.has_room_for_stopgaps:
+            if wanted[pack].is_stopgap and not self._local.has_room_for_stopgaps:
                 continue
             sources = sources[1:] + sources[:1]
             for name, source in list(sources):
-                view = self._survey.views.get(name)
-                if pack not in wanted or view is None or not view.present:
+                if not (missing := spans.minus(survey.to_fetch(pack, name), self._local.copy(pack).good)):
                     continue
-                missing = spans.minus(wanted[pack][1], self._local.copy(pack).good)
                 try:
-                    fetched = self._fetch(source, pack, spans.common(missing, view.good(pack)))
+                    fetched = self._fetch(source, pack, missing)
                     with self._rewriting(pack):
                         await _paced(fetched, REFILL_BYTES_PER_S)
                 except (TimeoutError, UnavailableError) as error:
@@ -116,9 +121,9 @@ class Repair:
         for pack, (_, pause_s) in list(self._unwritable.items()):
             if pause_s < REPLACE_AT_PAUSE_S or self._rests(pack) or pack not in survey.wanted:
                 continue
-            whole = spans.union(survey.wanted[pack][1], local.held(pack))
+            whole = spans.union(survey.wanted[pack].spans, local.held(pack))
             others = [name for name in survey.holders(pack, whole) if name != local.name]
-            if local.writable and survey.layout.is_safe(others):
+            if local.writable and survey.layout.for_pack(pack).is_safe(others):
                 log.warning("%s replaces its file %s, which it cannot write", local.name, pack)
                 with contextlib.suppress(UnavailableError):
                     await local.discard(pack)
@@ -158,10 +163,13 @@ class Repair:
         if _now_s() < self._scrub_due_s:
             return
         resumed = bool(local.scrubbed)
-        for pack in sorted(pack for pack in local.copies if pack > local.scrubbed):
-            await self._check(pack)
-            local.scrubbed = pack
-            await self._check_urgent()
+        while some := heapq.nsmallest(PLAN_PACKS, filter(local.scrubbed.__lt__, local.copies)):
+            for pack in some:
+                await self._check(pack)
+                local.scrubbed = pack
+                await self._check_urgent()
+            if len(some) < PLAN_PACKS:
+                break
         local.scrubbed = ""
         if not resumed:
             rest_s = local.stored_bytes / SCRUB_MEAN_BYTES_PER_S
@@ -198,9 +206,13 @@ class Repair:
         await _paced(steps(), SCRUB_BYTES_PER_S)
         return found
 
+    async def _relist_if_asked(self) -> None:
+        while await self._local.relist_wanted.wait():
+            await self._local.relist()
+
     async def _upkeep(self) -> None:
         local = self._local
-        if local.relist_wanted or _now_s() >= self._relist_due_s:
+        if _now_s() >= self._relist_due_s:
             await local.relist()
             self._relist_due_s = _now_s() + len(local.copies) * RELIST_S_PER_PACK
         if _now_s() >= self._save_due_s:

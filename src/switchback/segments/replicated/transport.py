@@ -1,5 +1,6 @@
 """The seam between segment stores on different servers, and what they tell each other."""
 
+from collections.abc import Sequence
 from typing import Annotated, Protocol
 
 import msgspec
@@ -23,6 +24,16 @@ class Copy(msgspec.Struct, frozen=True, array_like=True, gc=False):
 NO_COPY = Copy()
 
 
+class Offer(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a server should take of a pack."""
+
+    spans: Spans
+    copies: int
+    """How many whole ones there are."""
+    is_stopgap: bool
+    """The pack is safe already, and lacks a zone which this copy cannot give."""
+
+
 class Inventory(msgspec.Struct, frozen=True):
     """A server's copies that changed after the asker's cursor, or all of them if `run` is new to it."""
 
@@ -36,6 +47,16 @@ class Inventory(msgspec.Struct, frozen=True):
     """In the whole install, of what the logs name. None while that is being checked."""
     unscrubbed: int | None = None
     """Packs that it has yet to read, after its start or for a scrub. None if its release does not say."""
+    unread: bool = False
+    """It has just started, and holds more than it has listed."""
+    last_cursor: int = 0
+    """Of the last page."""
+    damages: int = 0
+    """How often it has found good bytes damaged or gone."""
+    offers: dict[PackName, Offer] | None = None
+    """The most urgent of those for the asker, whatever the cursor. None from 0.7.0 or earlier."""
+    offers_changed: int = 0
+    """How often its offers to anybody have."""
 
 
 class Replica(Protocol):
@@ -61,7 +82,11 @@ class Replica(Protocol):
         """Begin to read every pack from the disk. The inventory tells how many are left."""
         ...
 
-    async def inventory(self, run: str, cursor: int) -> Inventory: ...
+    async def inventory(self, run: str, cursor: int, asker: str = "") -> Inventory: ...
+
+    async def look_up(self, names: Sequence[str]) -> dict[str, Copy]:
+        """Its copies of those packs, if it has any."""
+        ...
 
 
 class Transport(Protocol):

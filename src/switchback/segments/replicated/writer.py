@@ -1,6 +1,6 @@
 """Putting segments: one write and one sync on each of three servers, of which the first two count.
 
-If there are zones, those two must be in different ones.
+If there are zones or regions, `Layout` says which two are enough.
 
 Writes to a pack need no order, since every frame has its own place. A server that fails a write, or falls
 too far behind, is left with a hole that repair fills. It is then sent no data until it answers a probe. So
@@ -32,6 +32,9 @@ MAX_BACKLOG_BYTES = 64 << 20
 MAX_BACKLOG_WRITES = 256
 """To one server."""
 
+_Series = tuple[SegmentKind, Lane, str]
+"""Of packs that follow each other. The last is their home."""
+
 
 @dataclass
 class _Link:
@@ -60,8 +63,8 @@ class Writer:
         self._live = live
         self._layout = layout
         self._rng = rng
-        self._ends: dict[tuple[SegmentKind, Lane], tuple[str, int]] = {}
-        self._written: dict[tuple[SegmentKind, Lane], str] = {}
+        self._ends: dict[_Series, tuple[str, int]] = {}
+        self._written: dict[_Series, str] = {}
         """The last pack that took a write."""
         self._links: dict[str, _Link] = {}
         self._progress = asyncio.Event()
@@ -72,7 +75,7 @@ class Writer:
     ) -> list[Ref]:
         packs.check_sizes(segments)
         if not segments:
-            await self._ready(kind)
+            await self._ready(kind, group.home)
         refs: list[Ref] = []
         for part in _split(segments):
             refs += await self._put(kind, part, group)
@@ -89,14 +92,14 @@ class Writer:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     async def _put(self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup) -> list[Ref]:
-        ready = await self._ready(kind)
-        pack, offset = self._ends.get((kind, group.lane), ("", PACK_BYTES))
+        ready, series = await self._ready(kind, group.home), (kind, group.lane, group.home)
+        pack, offset = self._ends.get(series, ("", PACK_BYTES))
         if offset >= PACK_BYTES or packs.period_of(pack) != group.period:
             pack, offset = packs.new_name(kind, self._rng, group), 0
         frames, refs = packs.encode(pack, offset, segments)
-        self._ends[kind, group.lane] = (pack, offset + len(frames))
+        self._ends[series] = (pack, offset + len(frames))
 
-        layout = self._layout()
+        layout = self._layout().for_pack(pack)
         targets = layout.holders(pack, ready, lambda name: name != self._name)
         results = asyncio.Queue[tuple[str, str]](COPIES)
         for name in targets:
@@ -107,24 +110,24 @@ class Writer:
         synced, failures = list[str](), dict[str, str]()
         while not layout.is_safe(synced):
             if not layout.is_safe([name for name in targets if name not in failures]):
-                self._give_up(kind, group.lane, pack)
-                raise self._too_few(list(failures.values()) or ["the servers have changed"])
+                self._give_up(series, pack)
+                raise _too_few(layout, list(failures.values()) or ["the servers have changed"])
             name, failure = await results.get()
             if failure:
                 failures[name] = failure
             else:
                 synced.append(name)
-        self._written[kind, group.lane] = pack
+        self._written[series] = pack
         return refs
 
-    def _give_up(self, kind: SegmentKind, lane: Lane, pack: str) -> None:
+    def _give_up(self, series: _Series, pack: str) -> None:
         """The fault may be in that one file. If the next has taken nothing either, it is not."""
-        if self._written.get((kind, lane)) == pack == self._ends.get((kind, lane), ("",))[0]:
-            del self._ends[kind, lane]
+        if self._written.get(series) == pack == self._ends.get(series, ("",))[0]:
+            del self._ends[series]
 
-    async def _ready(self, kind: SegmentKind) -> dict[str, Replica]:
+    async def _ready(self, kind: SegmentKind, home: str) -> dict[str, Replica]:
         """The servers that can take a write. With too few, wait for probes and backlogs to end."""
-        live, layout = self._live(), self._layout()
+        live, layout = self._live(), self._layout().at_home(home)
         links = {name: self._links.setdefault(name, _Link()) for name in live}
         for name, link in links.items():
             if kind in link.failures and kind not in link.probing:
@@ -139,7 +142,7 @@ class Writer:
             if not layout.is_safe(links.keys() - hopeless) or asyncio.get_running_loop().time() > deadline:
                 reasons = [link.failures.get(kind, f"{n} is too far behind") for n, link in others.items()]
                 full = layout.is_safe(links) and all(kind in link.full for link in others.values())
-                raise self._too_few(reasons or [f"only {', '.join(live)} is live"], full)
+                raise _too_few(layout, reasons or [f"only {', '.join(live)} is live"], full)
             await self._progress.wait()
 
     async def _write(
@@ -193,9 +196,10 @@ class Writer:
         self._tasks[task] = None
         task.add_done_callback(self._tasks.pop)
 
-    def _too_few(self, reasons: Sequence[str], full: bool = False) -> UnavailableError:
-        kind = DiskFullError if full else UnavailableError
-        return kind(f"cannot sync segments {self._layout().needs}: {'; '.join(reasons)}")
+
+def _too_few(layout: Layout, reasons: Sequence[str], full: bool = False) -> UnavailableError:
+    kind = DiskFullError if full else UnavailableError
+    return kind(f"cannot sync segments {layout.needs}: {'; '.join(reasons)}")
 
 
 def _split(segments: Sequence[bytes]) -> Iterator[Sequence[bytes]]:

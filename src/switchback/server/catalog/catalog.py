@@ -6,9 +6,13 @@ however many keys it looked at. Reads and writes may overlap freely: an answer i
 least as new as the copy.
 """
 
+import asyncio
+import contextlib
+import copy
 import itertools
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -16,6 +20,7 @@ import msgspec
 
 from switchback.clock import Interval
 from switchback.errors import FormatError, InputError, NotFoundError, UnavailableError
+from switchback.ledger.seal import LATEST_FORMAT
 from switchback.metadata import audit_trail
 from switchback.metadata.checksums import DAMAGED
 from switchback.metadata.store import MAX_OPERATIONS, MetaStore, Outcome
@@ -24,10 +29,14 @@ from switchback.schedule.changes import MAX_HISTORY_BYTES, Change, SetAsideChang
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.grant_size import fitted, fitted_rounding
 from switchback.schedule.grants import Schedule, frozen, rounding
+from switchback.schedule.implied import with_implied, without_implied
 from switchback.schedule.plan import BlockPlan
+from switchback.schedule.screen import Step
+from switchback.schedule.suspensions import GraveLevels
 from switchback.schedule.versions import HaltingVerdict, History, SetAside, Suspension, Trip, decode_history
 from switchback.server.catalog.change_list import RecentWrites
 from switchback.server.catalog.credentials import (
+    TEAM_FORMAT,
     Access,
     Credential,
     decode_credential,
@@ -35,9 +44,20 @@ from switchback.server.catalog.credentials import (
     first_credentials,
 )
 from switchback.server.catalog.edition import Edit, Edition
-from switchback.server.catalog.restore_state import CATALOG, RESTORE, Restoration, restoration_in
-from switchback.server.placement.formats import holding_back
+from switchback.server.catalog.restore_state import (
+    CATALOG,
+    RESTORE,
+    ROLLBACK,
+    Restoration,
+    Rollback,
+    ranked,
+    restoration_in,
+    rollback_in,
+)
+from switchback.server.catalog.scope import Scope
+from switchback.server.placement.formats import formats_needed, holding_back
 from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
+from switchback.wire.limits import MAX_EXPERIMENTS_BEFORE
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.rounding import Rounding
 
@@ -48,6 +68,8 @@ MAX_MOVES = MAX_OPERATIONS // 2 - 1
 MAX_PARTIAL_READS = 2
 MAX_CONFLICTS = 50
 MAX_TIMEOUTS = 2
+ROLLED_BACK = "the servers came back from older disks"
+_LIVE = "waiting", "running"
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -77,11 +99,15 @@ class Catalog:
         self._first_tokens = first_tokens or {}
         self.access = Access(now)
         self.revision = 0
-        """Of the store, at the last read. It rises across a restore too."""
+        """Of the store, at the last read. It rises across a restore and a rollback too."""
         self.closes_empty_store = False
         """Then only `initialize` or a restore opens it."""
         self.restoration = Restoration(done=True)
+        self.rollback = Rollback()
         self.histories: Mapping[str, History] = {}
+        self.uncopied = asyncio.Event()
+        """Set by each change, for `copies`."""
+        self.with_gaps: Sequence[History] = ()
         self.broken: Mapping[str, str] = {}
         """Keys that cannot be used, and why. They are left out of everything else."""
         self.lacks_experiment = False
@@ -117,6 +143,21 @@ class Catalog:
 
     def clusters(self) -> set[str]:
         return set(self._by_cluster)
+
+    def within(self, scope: Scope, shared: bool = False) -> "Catalog":
+        """As a team sees it now, to read from: the experiments that never named a cluster of another's.
+
+        With `shared`, all those that have named one of its own.
+        """
+        if scope.is_whole:
+            return self
+        seen, covers = copy.copy(self), scope.covers_any if shared else scope.covers_all
+        seen.histories = {
+            name: each for name, each in self.histories.items() if covers(each.named_clusters())
+        }
+        seen._by_cluster = {name: each for name, each in self._by_cluster.items() if scope.covers(name)}
+        seen.broken = {}
+        return seen
 
     def edition(self, cluster: str) -> Edition:
         """It changes when the cluster's nodes need a new grant at once.
@@ -174,7 +215,7 @@ class Catalog:
         self, cluster: str, opened: Mapping[str, int], now_us: int, limit: int | None = None
     ) -> list[BlockPlan] | None:
         """The first `limit` blocks after `opened` that have begun. None if one is not frozen yet."""
-        if self._catalog_revision < 0:
+        if self._catalog_revision < 0 or not self.restoration.done:
             return None
         plans: list[BlockPlan] = []
         for name, schedule in self._by_cluster.get(cluster, {}).items():
@@ -186,7 +227,8 @@ class Catalog:
         return sorted(plans, key=lambda plan: (plan.start_us, plan.experiment))[:limit]
 
     async def refresh(self) -> None:
-        await self.read()
+        """A copy is mostly out of date because a horizon has moved, so those that are due are read too."""
+        await self.read(self._horizon_moves(now.high_us) if (now := self.now()) else ())
         await self.move_horizons()
 
     async def move_horizons(self) -> None:
@@ -200,14 +242,17 @@ class Catalog:
         """Costs no transaction while the copy is current."""
         if read.catalog_revision > self._catalog_revision or self._lacks_first_tokens():
             return await self.read()
-        self.revision = max(self.revision, self.restoration.revisions_before + read.store_revision)
+        self.revision = max(self.revision, ranked(read.store_revision, self.restoration, self.rollback))
         if read.asked_us is not None:
             self._read_ticket, self._read_us, self._grants = next(self._tickets), read.asked_us, {}
 
-    async def read(self) -> None:
-        """Afterwards the copy holds every write that finished before this call."""
+    async def read(self, likely: Collection[str] = ()) -> None:
+        """Afterwards the copy holds every write that finished before this call.
+
+        That takes one round trip if no keys but the `likely` ones were written.
+        """
         ticket, asked = next(self._tickets), self.now()
-        await self._catch_up(await self._meta.transact(read=[CATALOG]), set())
+        await self._catch_up(await self._meta.transact(read=[CATALOG, *likely]), set(likely))
         if asked and ticket > self._read_ticket:
             self._read_ticket, self._read_us, self._grants = ticket, asked.low_us, {}
         if self._catalog_revision == 0 and self.closes_empty_store:
@@ -228,6 +273,7 @@ class Catalog:
     ) -> Change:
         rules.check(experiment)
         await self._check_readable_by_all(experiment)
+        experiment = await self._completed(experiment)
 
         def decide(now_us: int) -> tuple[dict[str, bytes], Change]:
             self._check_usable(experiment.name)
@@ -246,6 +292,7 @@ class Catalog:
         """A `webhook` takes effect at once. With None, it stays as it is."""
         rules.check(experiment)
         await self._check_readable_by_all(experiment)
+        experiment = await self._completed(experiment)
 
         def decide(now_us: int) -> tuple[dict[str, bytes], Change]:
             history = self.history(experiment.name)
@@ -270,15 +317,61 @@ class Catalog:
         trip: Trip | None = None,
         asked_us: int | None = None,
         verdict: HaltingVerdict | None = None,
+        reason: str = "",
     ) -> History:
         def decide(now_us: int) -> tuple[dict[str, bytes], History]:
-            history = changes.halt(self.history(name), now_us, author, trip, asked_us, verdict)
+            history = changes.halt(self.history(name), now_us, author, trip, asked_us, verdict, reason)
             return self._history_put(history), history
 
         return await self._write(decide)
 
+    async def resume(self, name: str, author: str = "") -> History:
+        def decide(now_us: int) -> tuple[dict[str, bytes], History]:
+            history = changes.resume(self.histories, self.history(name), now_us, author)
+            return self._history_put(history), history
+
+        if earlier := await self._of_earlier_releases():
+            raise InputError(
+                f"An earlier release cannot resume. Finish upgrading {', '.join(earlier)} first."
+            )
+        return await self._write(decide)
+
+    async def note_rollback(self, known: Rollback, witness: str) -> None:
+        """Halt every experiment, and then write the key `rollback`, unless it has changed from `known`."""
+        await self.read()
+        while self.rollback == known:
+            now_us = self.known_now().high_us
+            live = (name for name, each in self.histories.items() if each.state(now_us) in _LIVE)
+            if name := next(live, None):
+                with contextlib.suppress(InputError):  # It has just finished.
+                    await self.halt(name, "switchback", reason=ROLLED_BACK)
+                continue
+            rollback = Rollback(at_us=now_us, experiments=frozenset(self.histories))
+            act = audit_trail.Act(now_us, "switchback", "rollback", "", f"{ROLLED_BACK}, as {witness} showed")
+            put = rollback_puts(rollback.counting_on(self.revision, now_us))
+            await self._write_whole(put | audit_trail.puts("install", [act]))
+
+    async def lose_to_rollback(self, name: str, cluster: str, first_unsealed: int) -> None:
+        def decide(_: int) -> tuple[dict[str, bytes], None]:
+            history = changes.with_rollback(self.history(name), cluster, first_unsealed, self.rollback.at_us)
+            return self._history_put(history), None
+
+        await self._write(decide)
+
     async def suspend(self, name: str, read: Sequence[Suspension], new: Sequence[Suspension]) -> None:
         await self._write(lambda _: (self._history_put(changes.suspend(self.history(name), read, new)), None))
+
+    async def take_step(self, name: str, taken: int, step: Step) -> None:
+        def decide(now_us: int) -> tuple[dict[str, bytes], None]:
+            return self._history_put(changes.take_step(self.history(name), taken, step, now_us)), None
+
+        await self._write(decide)
+
+    async def set_grave_levels(self, name: str, levels: tuple[GraveLevels, ...]) -> None:
+        def decide(_: int) -> tuple[dict[str, bytes], None]:
+            return self._history_put(msgspec.structs.replace(self.history(name), grave_levels=levels)), None
+
+        await self._write(decide)
 
     async def set_aside(
         self, name: str, from_us: int, to_us: int, reason: str, author: str = ""
@@ -325,12 +418,15 @@ class Catalog:
 
         def recorded(now_us: int) -> tuple[dict[str, bytes], None]:
             changed = decide(now_us)
+            if earlier and any(each.format == TEAM_FORMAT for each in changed):
+                raise _upgrade_first("clusters", "an earlier release knows no teams", earlier)
             done = [
                 audit_trail.Act(now_us, author, "credentials", last.id, describe(changed))
                 for last in changed[-1:]
             ]
             return _credential_puts(changed) | audit_trail.puts("install", done), None
 
+        earlier = await self._of_earlier_releases()
         await self._write(recorded)
 
     def check_restored(self) -> None:
@@ -366,11 +462,11 @@ class Catalog:
         raise UnavailableError("Too many changes are being made at once. Try again.")
 
     async def _write_restoration(self, restoration: Restoration) -> None:
-        """If the copy is current."""
-        outcome = await self._meta.transact(
-            expect=self.guard, put=restoration_puts(restoration), read=[CATALOG]
-        )
-        await self._catch_up(outcome, set())
+        await self._write_whole(restoration_puts(restoration))
+
+    async def _write_whole(self, put: Mapping[str, bytes]) -> None:
+        """If the copy is current. `put` lists no keys in `catalog`, so every server then reads all of it."""
+        await self._catch_up(await self._meta.transact(expect=self.guard, put=put, read=[CATALOG]), set())
 
     async def _transact(self, put: Mapping[str, bytes]) -> bool:
         """Write, if the copy is current. It is brought up to date either way."""
@@ -392,15 +488,18 @@ class Catalog:
             elif changed is not None and attempt < MAX_PARTIAL_READS:
                 outcome, keys = await self._meta.transact(read=[CATALOG, *sorted(changed)]), changed
             else:
-                outcome = await self._meta.transact(read=[CATALOG, RESTORE, EXPERIMENTS, CREDENTIALS])
+                outcome = await self._meta.transact(
+                    read=[CATALOG, RESTORE, ROLLBACK, EXPERIMENTS, CREDENTIALS]
+                )
                 if outcome.revision_of(CATALOG) > self._catalog_revision:
                     self._load_all(outcome)
-        self.revision = max(self.revision, self.restoration.revisions_before + outcome.revision)
+        self.revision = max(self.revision, ranked(outcome.revision, self.restoration, self.rollback))
 
     def _load_all(self, outcome: Outcome) -> None:
         """A restore lists no keys in `catalog`, so every server comes here when it begins and ends."""
         is_empty = self.closes_empty_store and CATALOG not in outcome.entries
         self.restoration = Restoration() if is_empty else restoration_in(outcome)
+        self.rollback = rollback_in(outcome)
         self.access.admits_nodes = self.restoration.done
         shown = (CREDENTIALS, EXPERIMENTS) if self.restoration.done else CREDENTIALS
         self._load(outcome, {key for key in (*outcome.entries, *self._items) if key.startswith(shown)})
@@ -409,13 +508,35 @@ class Catalog:
         return bool(self._first_tokens) and not any(key.startswith(CREDENTIALS) for key in self._items)
 
     async def _check_readable_by_all(self, experiment: Experiment) -> None:
-        """A server of 0.5.0 cannot load an experiment that has `counter`, and its nodes would run control."""
-        if not (names := [name for name, metric in experiment.metrics.items() if metric.counter]):
+        await self._check_room_in_all(experiment)
+        for field, format in formats_needed(experiment).items():
+            await self._check_upgraded(field, "an earlier release cannot read it", format)
+
+    async def _check_upgraded(self, field: str, why: str, format: int = LATEST_FORMAT) -> None:
+        if earlier := await self._of_earlier_releases(format):
+            raise _upgrade_first(field, why, earlier)
+
+    async def _check_room_in_all(self, experiment: Experiment) -> None:
+        if len(self.histories) < MAX_EXPERIMENTS_BEFORE:
             return
+        now_us, others = self.known_now().low_us, Counter[str]()
+        for each in self.histories.values():
+            if each.name != experiment.name and each.end_us > now_us:
+                others.update(each.clusters() & experiment.weights.keys())
+        if max(others.values(), default=0) >= MAX_EXPERIMENTS_BEFORE:
+            limit = f"an earlier release takes {MAX_EXPERIMENTS_BEFORE} experiments on a cluster"
+            await self._check_upgraded("clusters", limit)
+
+    async def _completed(self, experiment: Experiment) -> Experiment:
+        """With what the servers choose, as far as every server can read that."""
+        stored = self.histories[experiment.name].experiment if experiment.name in self.histories else None
+        is_upgraded = not await self._of_earlier_releases()
+        experiment = with_implied(experiment, stored) if is_upgraded else without_implied(experiment)
+        return _laid_out(experiment, stored, is_upgraded)
+
+    async def _of_earlier_releases(self, format: int = LATEST_FORMAT) -> Sequence[str]:
         entries = (await self._meta.transact(read=[SERVERS])).entries.values()
-        if earlier := holding_back([decode_heartbeat(each.value) for each in entries]):
-            fix = f"an earlier release cannot read it. Finish upgrading {', '.join(earlier)}, and try again."
-            raise rules.refuse(f"metrics.{names[0]}.counter", fix)
+        return holding_back([decode_heartbeat(each.value) for each in entries], format)
 
     def _check_usable(self, name: str) -> None:
         if problem := self.broken.get(EXPERIMENTS + name):
@@ -461,6 +582,8 @@ class Catalog:
         self.lacks_experiment = any(key.startswith(EXPERIMENTS) for key in self.broken)
         self.access.load(item for item in items.values() if isinstance(item, Credential))
         self.histories = {item.name: item.history for item in items.values() if isinstance(item, Schedule)}
+        self.with_gaps = [history for history in self.histories.values() if history.gaps]
+        self.uncopied.set()
         self._changed()
 
 
@@ -468,9 +591,28 @@ def restoration_puts(restoration: Restoration) -> dict[str, bytes]:
     return {RESTORE: msgspec.msgpack.encode(restoration), CATALOG: msgspec.json.encode(RecentWrites())}
 
 
+def rollback_puts(rollback: Rollback) -> dict[str, bytes]:
+    stored = msgspec.msgpack.encode(rollback, order="deterministic")
+    return {ROLLBACK: stored, CATALOG: msgspec.json.encode(RecentWrites())}
+
+
+def _laid_out(experiment: Experiment, stored: Experiment | None, is_upgraded: bool) -> Experiment:
+    """One that has holds keeps their layout. Any other gets the newest that every server can read."""
+    if stored and stored.coin == experiment.coin:
+        kept = msgspec.structs.replace(experiment, layout=stored.layout, ramp_block=stored.ramp_block)
+        if stored.design.hold_blocks or kept.design == stored.design:
+            return kept
+    return experiment.newly_laid_out() if is_upgraded else msgspec.structs.replace(experiment, layout=1)
+
+
+def _upgrade_first(field: str, why: str, earlier: Sequence[str]) -> InputError:
+    return rules.refuse(field, f"{why}. Finish upgrading {', '.join(earlier)}, and try again.")
+
+
 def _edit(history: History, cluster: str, halting: bool) -> Edit:
-    suspended = any(each.until_us is None and each.covers(cluster) for each in history.suspensions)
-    return Edit(history.versions[-1].digest, halting or history.halted_us is not None, suspended)
+    suspended = any(each.until_us is None and each.stops(cluster) for each in history.suspensions)
+    content = " ".join([history.versions[-1].digest, *sorted(history.withdrawn(cluster))])
+    return Edit(content, halting or history.halted_us is not None, suspended)
 
 
 def _credential_puts(credentials: Sequence[Credential]) -> dict[str, bytes]:

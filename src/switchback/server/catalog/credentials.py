@@ -7,7 +7,7 @@ a server's first tokens can bring it back.
 
 import secrets
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from fnmatch import fnmatchcase
+from functools import cached_property
 
 import msgspec
 
@@ -22,10 +22,13 @@ from switchback.api.credentials import (
 )
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import FormatError, InputError, NotFoundError
+from switchback.server.catalog.scope import WHOLE, Scope
 from switchback.wire.caller_keys import caller_key
 from switchback.wire.messages import Hello
 
 FORMAT = 1
+TEAM_FORMAT = 2
+"""Of a person's credential that has clusters. An earlier release refuses it, so cannot ignore them."""
 MAX_CREDENTIALS = 1000
 """That work at one time."""
 MAX_GRACE_US = 90 * DEFAULT_GRACE_US
@@ -34,12 +37,12 @@ DENIAL_KEPT_US = 30 * SECOND_US
 _MAX_DENIALS = 4096
 
 
-class Credential(msgspec.Struct, frozen=True, kw_only=True):
+class Credential(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     format: int = FORMAT
     sha256: TokenHash
     role: Role
     clusters: tuple[str, ...] = ()
-    """For a node. In each, `*` stands for any text."""
+    """Patterns. A node's has at least one, and any other covers the whole install if it has none."""
     label: str = ""
     created_us: int = 0
     expires_us: int | None = None
@@ -49,6 +52,14 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def id(self) -> str:
         return self.sha256[:ID_DIGITS]
+
+    @cached_property
+    def scope(self) -> Scope:
+        return Scope(self.clusters) if self.clusters else WHOLE
+
+    @property
+    def runs_install(self) -> bool:
+        return self.role == "admin" and self.scope.is_whole
 
     @property
     def lasting(self) -> bool:
@@ -65,7 +76,7 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True):
         return now is not None and now.high_us < self.expires_us
 
     def is_for_nodes_of(self, cluster: str) -> bool:
-        return self.role == "node" and any(fnmatchcase(cluster, pattern) for pattern in self.clusters)
+        return self.role == "node" and self.scope.covers(cluster)
 
     def view(self, now: Interval | None) -> CredentialView:
         state: State = "active" if self.lasting else "expiring"
@@ -102,7 +113,7 @@ def decode_credential(data: bytes) -> Credential:
         credential = msgspec.json.decode(data, type=Credential)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise FormatError(f"it cannot be read: {error}") from error
-    if credential.format != FORMAT:
+    if credential.format not in (FORMAT, TEAM_FORMAT):
         raise FormatError(f"it has format {credential.format}, which needs a newer release")
     return credential
 
@@ -211,9 +222,7 @@ class Access:
     def rotate(self, credential_id: str, sha256: str, now_us: int, grace_us: int) -> list[Credential]:
         """A new token with the same rights. The old one works for `grace_us` more."""
         old = self.find(credential_id)
-        new = Credential(
-            sha256=sha256, role=old.role, clusters=old.clusters, label=old.label, created_us=now_us
-        )
+        new = msgspec.structs.replace(old, sha256=sha256, created_us=now_us, expires_us=None, revoked=False)
         if not self.issue(new):
             if old.lasting:
                 raise InputError("That token already belongs to a credential. Make a new one.")
@@ -227,9 +236,9 @@ class Access:
         if old.revoked:
             return []
         others = (other for other in self.credentials.values() if other is not old)
-        if old.role == "admin" and not any(other.role == "admin" and other.lasting for other in others):
+        if old.runs_install and not any(other.runs_install and other.lasting for other in others):
             raise InputError(
-                f"{old.id} is the last admin credential, and without one nothing could be changed again. "
-                "Rotate it, or issue another first."
+                f"{old.id} is the last admin credential for every cluster, and without one no credential "
+                "could be issued again. Rotate it, or issue another first."
             )
         return [msgspec.structs.replace(old, revoked=True)]

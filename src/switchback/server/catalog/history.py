@@ -44,9 +44,16 @@ def _acts_in(history: History) -> Iterator[Act]:
     for each in history.set_asides:
         yield Act(each.created_us, each.author, "set_aside", name, each.described(history.experiment))
     for one in history.suspensions:
-        yield Act(one.from_us, "switchback", "suspend", name, f"on {one.where}, because {one.trip}")
-        if one.until_us:
-            yield Act(one.until_us, "switchback", "resume", name, f"on {one.where}")
+        where = f"{one.candidate} on {one.where}".lstrip()
+        yield Act(one.from_us, "switchback", "suspend", name, f"{where}, because {one.why}")
+        block = history.experiment.block_at(one.until_us or 0)
+        runs = history.version_at(block).experiment.arms
+        if one.until_us and one.candidate in ("", *runs):
+            yield Act(one.until_us, "switchback", "resume", name, where)
+    for gap in (each for each in history.gaps if each.cause == "restore"):
+        yield Act(
+            gap.created_us, gap.author, "resume", name, f"after a restore, from block {gap.end_block:,}"
+        )
     if (halted_us := history.loss.halted_us if history.loss else history.halted_us) is not None:
         by = "switchback" if history.halted_itself else history.halted_by
         yield Act(halted_us, by, "halt", name, describe_halt(history, halted_us))

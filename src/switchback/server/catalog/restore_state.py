@@ -3,11 +3,14 @@
 It is part of the catalog, so every write of it also writes `catalog`. Until it says `done`, servers admit no
 node, run no experiment and take no change. So nobody can build on half of a backup, or on a server that only
 lacks its disk.
+
+The key `rollback` is part of the catalog in the same way. `server.ingest.rollback` has its rules.
 """
 
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from switchback.api.status import EMPTY
 from switchback.metadata.sqlite_notes import Read
@@ -16,10 +19,15 @@ from switchback.wire.frames import decode
 
 CATALOG = "catalog"
 RESTORE = "restore"
+ROLLBACK = "rollback"
+REBUILD = "its own packs"
+"""In place of a backup's id."""
 UNFINISHED = "This install is waiting for `switchback restore` to finish."
 
 
 class Restoration(msgspec.Struct, frozen=True, kw_only=True):
+    """It must encode to under 128 bytes, or `deploy.etcd.landmarks` cannot find it on a disk."""
+
     format: Literal[1] = 1
     done: bool = False
     backup: str = ""
@@ -49,6 +57,25 @@ class Restoration(msgspec.Struct, frozen=True, kw_only=True):
         return "" if self.done else UNFINISHED if self.backup else EMPTY
 
 
+class Rollback(msgspec.Struct, frozen=True, kw_only=True):
+    """The latest time that a node showed all servers to have come back from older disks."""
+
+    format: Literal[1] = 1
+    at_us: int = 0
+    """When that was noted, or 0 if it never was. The lost history ended before."""
+    experiments: frozenset[str] = frozenset()
+    """All that there were then."""
+    revisions_before: int = 0
+    """Takes the place of the restoration's. A node with an earlier grant shows only what is known already."""
+
+    def counting_on(self, revision: int, now_us: int) -> "Rollback":
+        """From past every revision of the lost history. No store makes one each microsecond."""
+        return replace(self, revisions_before=max(now_us, revision + _MOST_LOST_REVISIONS))
+
+
+_MOST_LOST_REVISIONS = 10**9
+"""Time is no bound if a wall clock was ahead at `init`."""
+_rollbacks = msgspec.msgpack.Decoder(Rollback)
 _NEVER_RESTORED = Restoration(done=True)
 _restorations = msgspec.msgpack.Decoder(Restoration)
 
@@ -56,6 +83,16 @@ _restorations = msgspec.msgpack.Decoder(Restoration)
 def restoration_in(outcome: Outcome) -> Restoration:
     entry = outcome.entries.get(RESTORE)
     return decode(_restorations, entry.value, "state of the restore") if entry else _NEVER_RESTORED
+
+
+def rollback_in(outcome: Outcome) -> Rollback:
+    entry = outcome.entries.get(ROLLBACK)
+    return decode(_rollbacks, entry.value, "note of a rollback") if entry else Rollback()
+
+
+def ranked(store_revision: int, restoration: Restoration, rollback: Rollback) -> int:
+    """As grants give it."""
+    return store_revision + max(restoration.revisions_before, rollback.revisions_before)
 
 
 def revisions_before(read: Read) -> int | None:

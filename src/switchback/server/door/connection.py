@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, Clock, Interval, drift_us
 from switchback.errors import FormatError
+from switchback.server.door.tls_transport import NodeProtocol
 from switchback.server.feed_messages import AckSummary, AttachAgain, Reply
 from switchback.server.flow_control import BASE_BYTES, weight_bytes
 from switchback.server.time_checks import APART_US
@@ -32,6 +33,11 @@ from switchback.wire.messages import (
 LACKS_TIME = "this server does not know fleet time"
 _MAX_REQUESTS_PER_S = 100
 """Pings and renewals. They are answered outside the commit budget, so they need a limit of their own."""
+_HURRIED_PINGS = 3
+"""In a row, that cannot wait. A block's end takes two: for the batch across it, and for a neighbour."""
+_HURRIED_RENEWALS = 2
+_SELDOM_US = COMMIT_TICK_US * 3 // 4
+"""Between two batches, so that a round has passed with none."""
 _MAX_UNREAD_BYTES = 4 << 20
 _UNREAD_GRANTS = 4
 """Or this many of its largest grant, if that is more."""
@@ -47,6 +53,8 @@ class DoorSide(Protocol):
 
     clock: Clock
     scatter_us: int
+    has_answered_ping: bool
+    """In this round. A batch may have been waiting for that."""
 
     def now(self) -> Interval | None: ...
 
@@ -75,7 +83,7 @@ class Carrier(Protocol):
     def detach(self, connection: "Connection") -> None: ...
 
 
-class Connection(asyncio.Protocol):
+class Connection(NodeProtocol):
     hello: Hello
     """Set before the door is asked to greet. Its `unanswered_seq` follows the Acks."""
 
@@ -109,6 +117,11 @@ class Connection(asyncio.Protocol):
         """Fleet time minus the node's clock, by the last Pong before it began to gain."""
         self._is_gaining = False
         """By its last Ping. One that waited out a pause shows only part of the gain."""
+        self._urgent_pings, self._urgent_renewals = _HURRIED_PINGS, 0
+        """In a row."""
+        self._speaks_seldom = False
+        self._batch_us = self.heard_us
+        """When the last was read."""
         self._requests, self._requests_since_us = 0, self.heard_us
         self._halts_told: tuple[str, ...] = ()
         """Since its owner's last reply, which may have held an older grant."""
@@ -125,15 +138,19 @@ class Connection(asyncio.Protocol):
         self.abort()
 
     def data_received(self, data: bytes) -> None:
+        """A node that speaks seldom, and says that its Pings can wait, is left for the door's rounds."""
         if self._early is None:  # One batch can take minutes over a slow link.
             self.heard_us = self._door.clock.monotonic_us()
         self._take_all(self._frames.feed(data))
+        is_hurried = self._urgent_pings >= _HURRIED_PINGS or self._urgent_renewals >= _HURRIED_RENEWALS
+        self.can_wait = self._speaks_seldom and not (is_hurried or self._frames.is_in_frame)
 
     def begin(self, now: Interval) -> None:
         """Call once it is admitted and fleet time is known, and before `use`."""
         assert self._hello_us is not None and self._early is not None
         early, self._early = self._early, None
-        self.called_us = now.low_us - (self._door.clock.monotonic_us() - self._hello_us)
+        self.heard_us = self._door.clock.monotonic_us()
+        self.called_us = now.low_us - (self.heard_us - self._hello_us)
         self._read_on(True)
         self._take_all(early)
 
@@ -205,6 +222,7 @@ class Connection(asyncio.Protocol):
                 if not self.open:
                     return
                 self._receive(message)
+                self.waited_us = 0  # The next may have come later.
         except FormatError as error:
             self.refuse("protocol", str(error))
 
@@ -232,7 +250,8 @@ class Connection(asyncio.Protocol):
             self._read_on(True)
 
     def _receive(self, message: NodeMessage) -> None:
-        self.heard_us = self._door.clock.monotonic_us()
+        if self._early is not None:
+            self.heard_us = self._door.clock.monotonic_us()
         if self._hello_us is None:
             if not isinstance(message, Hello):
                 raise FormatError("the first message must be Hello")
@@ -261,6 +280,7 @@ class Connection(asyncio.Protocol):
                 return self.refuse("unavailable", "the batch came after its deadline")
             if message.watermark_at_most_us is None:  # Its node may take it back while the batch waits.
                 message = replace(message, watermark_at_most_us=now.high_us)
+        self._speaks_seldom, self._batch_us = self.heard_us - self._batch_us > _SELDOM_US, self.heard_us
         # An honest sender never gets here with its credit spent, so its Pings are never held up.
         if self._unanswered_bytes > 4 * self._credit_bytes:
             self._read_on(False)
@@ -277,23 +297,27 @@ class Connection(asyncio.Protocol):
         if self._requests > _MAX_REQUESTS_PER_S:
             self.refuse("limit", f"more than {_MAX_REQUESTS_PER_S} pings and renewals in a second")
         elif isinstance(message, Renew):
+            self._urgent_renewals = 0 if message.can_wait else self._urgent_renewals + 1
             if self._feed:  # Or else the next owner sends a grant with its Welcome.
                 self._feed.forward(self, message)
         else:
-            self._ping = message.sent_us, self.heard_us
-            self._is_gaining = self._has_lost_time(message)
+            came_us = self.heard_us - self.waited_us
+            self._ping = message.sent_us, came_us
+            self._urgent_pings = 0 if message.can_wait else self._urgent_pings + 1
+            self._is_gaining = self._has_lost_time(message, came_us)
             if self._is_gaining and self._node_offset_us is not None:
                 self._door.witness(self, message.sent_us + self._node_offset_us)
             elif self._is_gaining or message.vague:
                 self._door.await_time_check(self)
             if not message.can_wait:
+                self._door.has_answered_ping = True
                 self._write(self._pong())
 
-    def _has_lost_time(self, ping: Ping) -> bool:
+    def _has_lost_time(self, ping: Ping, came_us: int) -> bool:
         """Whether the node's clock has gained on the door's, so that a Pong could set it back."""
-        ahead_us = ping.sent_us - self.heard_us
-        then_us, known_us = self._quickest or (self.heard_us, ahead_us)
-        self._quickest = self.heard_us, max(ahead_us, known_us - drift_us(self.heard_us - then_us))
+        ahead_us = ping.sent_us - came_us
+        then_us, known_us = self._quickest or (came_us, ahead_us)
+        self._quickest = came_us, max(ahead_us, known_us - drift_us(came_us - then_us))
         return ahead_us > known_us + APART_US
 
     def _pong(self) -> bytes:

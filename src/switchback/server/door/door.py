@@ -6,8 +6,9 @@ reach an owner that works. A door that can serve nobody shuts its port, since a 
 """
 
 import asyncio
+import math
 import operator
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Callable
 from itertools import takewhile
 from typing import Protocol
@@ -16,14 +17,16 @@ from switchback.api.status import JUMP_US
 from switchback.clock import SECOND_US, Clock, Fix, Interval
 from switchback.server.catalog.credentials import Access
 from switchback.server.door.connection import LACKS_TIME, Connection
-from switchback.server.door.feed import Dial, Feed
+from switchback.server.door.feed import FEED_LEAD_US, Dial, Feed
 from switchback.server.feed_messages import Introduce
 from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.briefing import MOST_WITNESSES, Admissions, Briefing, Report
-from switchback.server.placement.health import HUNG_AFTER_US, HealthMonitor
+from switchback.server.placement.health import HUNG_AFTER_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import Member
+from switchback.server.ticks import until_tick_us
 from switchback.server.time_checks import APART_US
 from switchback.server.time_gaps import GapWatch
+from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US, SLOT_US
 from switchback.wire.calling import tag_of
 from switchback.wire.messages import PROTOCOL, Hello
 
@@ -41,7 +44,12 @@ _KEPT_OUT_US = 5 * SECOND_US
 """How long a door goes on saying so. A node that it sends on twice in this time has found no better door."""
 _KEPT_OUT_REDIALS = 8
 """That time grows with a large fleet's time between calls. Only some of a node's calls come to this door."""
-_SWEEP_US = 250_000
+ROUND_US = COMMIT_TICK_US // 2
+"""The longest that a node which has been in no hurry waits to be read. Each round ends with a sweep."""
+_MOST_LEAD_US = 3 * SLOT_US
+"""A door that needs longer for a round is overloaded or was paused, and gains nothing by beginning sooner."""
+_SWEEP_US = ROUND_US // 2
+"""Between rounds, while an owner or the server itself is silent."""
 _LEAST_SCATTER_US, _SCATTER_EACH_US = 400_000, 5_000
 
 
@@ -53,6 +61,9 @@ class Port(Protocol):
 
     def waiting_tags(self) -> tuple[int, ...] | None:
         """Of the callers' clusters. None if they are not all known."""
+
+    def read_round(self) -> None:
+        """Read the nodes that have been left for it."""
 
     def urgently(self, work: Callable[[], None]) -> None:
         """Do it now, ahead of the server's other work."""
@@ -66,6 +77,7 @@ class Door:
     def __init__(self, introduction: Introduce, dial: Dial, clock: Clock, copies_needed: int) -> None:
         self.clock = clock
         self.scatter_us = 0
+        self.has_answered_ping = False
         self._introduction = introduction
         self._dial = dial
         self._health = HealthMonitor(clock, copies_needed)
@@ -96,8 +108,8 @@ class Door:
         self._tasks = asyncio.TaskGroup()
         self._refusals: Counter[str] = Counter()
         self._cut_off = True
-        self._checked_us = self._oldest_heard_us = self._swept_us = clock.monotonic_us()
-        self._stalled_us = self._swept_us - _SWEEP_US
+        self._checked_us = self._oldest_heard_us = self._due_us = clock.monotonic_us()
+        self._stalled_us = self._due_us - _SWEEP_US
         """When a sweep last came late."""
         self._doubted_us = self._time_checked_us = 0
         """When a stall was last noticed, and since when a second server has agreed with the time."""
@@ -110,7 +122,7 @@ class Door:
     def _is_behind(self) -> bool:
         """Then the silence of others may only be what this door has not read yet."""
         now_us = self.clock.monotonic_us()
-        return now_us - self._swept_us > 2 * _SWEEP_US or now_us - self._stalled_us < _SWEEP_US // 2
+        return now_us - self._due_us > _SWEEP_US or now_us - self._stalled_us < _SWEEP_US // 2
 
     def connection(self) -> Connection:
         """The protocol factory for the nodes' port."""
@@ -120,23 +132,9 @@ class Door:
         self, port: Port, briefings: AsyncIterator[Briefing], report: Callable[[Report], None]
     ) -> None:
         """Run until the briefings end."""
-
-        async def sweep() -> None:
-            while True:
-                await asyncio.sleep(_SWEEP_US / SECOND_US)
-                last_us, self._swept_us = self._swept_us, self.clock.monotonic_us()
-                if self._swept_us - last_us > 2 * _SWEEP_US:
-                    self._stalled_us = self._doubted_us = self._swept_us
-                self._follow_health(port)
-                self._sweep()
-                if port.is_crowded():
-                    tags = port.waiting_tags()
-                    for feed, _ in self._feeds.values():
-                        feed.tell_of_crowd(tags)
-
         self._send_report = report
         async with self._tasks:
-            sweeping = self._tasks.create_task(sweep())
+            sweeping = self._tasks.create_task(self._make_rounds(port))
             report(Report())
             async for briefing in briefings:
                 self._follow(briefing, port)
@@ -144,6 +142,48 @@ class Door:
                 report(self._report())
             for task in sweeping, *(task for _, task in self._feeds.values()):
                 task.cancel()
+
+    async def _make_rounds(self, port: Port) -> None:
+        """Each begins just after nodes have spoken, so soon that the longest of late would meet the tick."""
+        took_us = deque([0], BATCH_INTERVAL_US // ROUND_US)
+        while True:
+            lead_us = min(math.ceil((max(took_us) + FEED_LEAD_US) / SLOT_US) * SLOT_US, _MOST_LEAD_US)
+            is_calm = self._health.own() is Health.UP and not any(
+                f.silent_us for f, _ in self._feeds.values()
+            )
+            wait_us = until_tick_us(self.now(), ROUND_US if is_calm else _SWEEP_US, lead_us)
+            round_us = self.clock.monotonic_us() + wait_us
+            if wait_us > _SWEEP_US:  # Or a longer leap of the clock could pass for the wait.
+                await self._sleep_until(round_us - wait_us // 2)
+            await self._sleep_until(round_us)
+            self.has_answered_ping = False
+            self._read_and_feed(port)
+            if self.has_answered_ping:
+                await asyncio.sleep((self._due_us + SLOT_US - self.clock.monotonic_us()) / SECOND_US)
+                self._read_and_feed(port)
+            took_us.append(self.clock.monotonic_us() - self._due_us)
+            self._follow_health(port)
+            self._sweep()
+            if port.is_crowded():
+                tags = port.waiting_tags()
+                for feed, _ in self._feeds.values():
+                    feed.tell_of_crowd(tags)
+
+    async def _sleep_until(self, due_us: int) -> None:
+        self._doubt_time_if_late()
+        self._due_us = due_us
+        await asyncio.sleep((due_us - self.clock.monotonic_us()) / SECOND_US)
+        if (now_us := self.clock.monotonic_us()) - due_us > _SWEEP_US:
+            self._stalled_us = self._doubted_us = now_us
+
+    def _doubt_time_if_late(self) -> None:
+        if self._doubted_us <= self._due_us < (now_us := self.clock.monotonic_us()) - _SWEEP_US:
+            self._doubted_us = now_us
+
+    def _read_and_feed(self, port: Port) -> None:
+        port.read_round()
+        for feed, _ in self._feeds.values():
+            feed.end_round()
 
     def _report(self) -> Report:
         since_us = self.clock.monotonic_us() - _KEPT_OUT_US - _KEPT_OUT_REDIALS * self._redial_us
@@ -228,9 +268,7 @@ class Door:
 
     def may_have_leapt(self) -> bool:
         """A leap of this machine's clocks looks like a stall. Only a second server can tell which it was."""
-        is_late = self.clock.monotonic_us() - self._swept_us > 2 * _SWEEP_US
-        if is_late and self._doubted_us <= self._swept_us:
-            self._doubted_us = self.clock.monotonic_us()
+        self._doubt_time_if_late()
         return self._time_checked_us < self._doubted_us
 
     def await_time_check(self, connection: Connection) -> None:
@@ -317,7 +355,7 @@ class Door:
                 feed.probe_if_quiet()
             elif feed.silent_us >= CUT_OFF_AFTER_US and self._is_owners(address):
                 feed.call_again()  # Until it answers, so that no shard goes back to it before.
-            else:
+            elif feed.may_close:
                 del self._feeds[address]
                 task.cancel()
 

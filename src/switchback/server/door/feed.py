@@ -32,8 +32,11 @@ PROBE_AFTER_US = 1_200_000
 """Of silence. A feed that carries many nodes has answers after each commit, so it is never probed."""
 _REDIAL_S = 0.2
 _STALE_US = 5 * SECOND_US
-_LEAD_S = 0.08
+_LAST_WORD_US = SECOND_US
+FEED_LEAD_US = 80_000
 """For a write to be at its owner before the commit begins."""
+_DUE_WITHIN_S = 0.3
+"""A round feeds an owner that seems to commit so soon. Its word is as old as the owner is far."""
 
 log = logging.getLogger(__name__)
 
@@ -64,7 +67,7 @@ class Feed:
         self._clock = clock
         self._writer: FeedWriter | None = None
         self._socket: Socket | None = None
-        self._connected_us = 0
+        self._connected_us = self._detached_us = 0
         self._heard_us = clock.monotonic_us()
         self._asked_us: int | None = self._heard_us
         """When the first call or Probe was made that the owner has not answered."""
@@ -72,6 +75,11 @@ class Feed:
     @property
     def silent_us(self) -> int:
         return 0 if self._asked_us is None else self._clock.monotonic_us() - self._asked_us
+
+    @property
+    def may_close(self) -> bool:
+        """Not until the owner can have heard how its last node left. Or it takes that one for cut off."""
+        return not self.numbers and self._clock.monotonic_us() - self._detached_us >= _LAST_WORD_US
 
     def attach(self, connection: Connection) -> None:
         number = self.numbers[connection] = next(self._next_number)
@@ -86,9 +94,13 @@ class Feed:
 
     def detach(self, connection: Connection) -> None:
         del self._connections[number := self.numbers.pop(connection)]
-        silent = connection.fell_silent
+        silent, self._detached_us = connection.fell_silent, self._clock.monotonic_us()
         if self._writer:
             self._writer.say(Detach(number, silent), can_wait=bool(self.numbers) and not silent)
+
+    def end_round(self) -> None:
+        if self._writer:
+            self._writer.write_if_due(within_s=_DUE_WITHIN_S)
 
     def tell_of_crowd(self, tags: tuple[int, ...] | None) -> None:
         if self._writer:
@@ -130,7 +142,7 @@ class Feed:
                         for each in [each for each in self.numbers if each.hello.cluster == message.cluster]:
                             each.tell_of_halts(message.names)
                     elif isinstance(message, NextCommit):
-                        writer.gather_for(message.in_us / SECOND_US - _LEAD_S)
+                        writer.gather_for((message.in_us - FEED_LEAD_US) / SECOND_US)
         except FormatError as error:
             log.warning("the owner at %s sent a %s", self._address, error)
         finally:

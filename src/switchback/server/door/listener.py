@@ -15,8 +15,10 @@ import ssl
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from switchback.server.door.tls_transport import Outbox, TlsTransport
+from switchback.server.door.rounds import Rounds
+from switchback.server.door.tls_transport import NodeProtocol, Outbox, TlsTransport
 from switchback.server.door.waiting_room import WaitingRoom, has_hung_up
+from switchback.server.steady_clock import SteadyClock
 from switchback.service.sockets import bind
 from switchback.wire.calling import delay_acknowledgements
 
@@ -35,7 +37,7 @@ log = logging.getLogger(__name__)
 
 class Listener:
     def __init__(
-        self, host: str, port: int, tls: ssl.SSLContext, protocol: Callable[[], asyncio.Protocol]
+        self, host: str, port: int, tls: ssl.SSLContext, protocol: Callable[[], NodeProtocol]
     ) -> None:
         self._address = host, port
         self._socket: socket.socket | None = None
@@ -47,6 +49,7 @@ class Listener:
         self._unseen_since_s = math.inf
         """Since when the kernel's queue has not been empty."""
         self._outbox = Outbox()
+        self._rounds = Rounds(SteadyClock())
         self._urgent = ThreadPoolExecutor(1, "urgent")
         self._urgent.submit(int).result()  # A thread keeps the priority that it began with.
         self._tls = tls
@@ -76,6 +79,9 @@ class Listener:
             self._outbox.send_all()
 
         self._urgent.submit(work_and_send).result()
+
+    def read_round(self) -> None:
+        self._rounds.read_all()
 
     def is_crowded(self) -> bool:
         return bool(self._waiting) and self._loop.time() - self._empty_s >= CROWDED_AFTER_S
@@ -123,5 +129,5 @@ class Listener:
             if has_hung_up(plain := self._waiting.take()):
                 plain.close()
             else:
-                TlsTransport(plain, self._tls, self._protocol(), self._outbox).read()
+                TlsTransport(plain, self._tls, self._protocol(), self._outbox, self._rounds).read()
         await asyncio.sleep(0)

@@ -10,6 +10,8 @@ import socket
 import ssl
 from typing import Any
 
+from switchback.server.door.rounds import Rounds
+
 _RECORD_BYTES = 16 << 10
 """The most that a TLS record holds, so a read leaves nothing hidden inside OpenSSL."""
 _LINGER_S = 2.0
@@ -19,6 +21,13 @@ _received = memoryview(bytearray(64 * _RECORD_BYTES))
 """All connections read into this. A new buffer for each record would be cut short, and fragment the heap."""
 
 log = logging.getLogger(__name__)
+
+
+class NodeProtocol(asyncio.Protocol):
+    can_wait = False
+    """Whether what comes next may be left for a round."""
+    waited_us = 0
+    """For how long the first of the bytes that it is being given was left, at least."""
 
 
 class Outbox:
@@ -49,7 +58,12 @@ class TlsTransport(asyncio.Transport):
     """The protocol gets the connection before the handshake, so that its deadline for Hello covers that."""
 
     def __init__(
-        self, plain: socket.socket, tls: ssl.SSLContext, protocol: asyncio.Protocol, outbox: Outbox
+        self,
+        plain: socket.socket,
+        tls: ssl.SSLContext,
+        protocol: NodeProtocol,
+        outbox: Outbox,
+        rounds: Rounds,
     ) -> None:
         super().__init__()
         self._loop = asyncio.get_running_loop()
@@ -57,13 +71,15 @@ class TlsTransport(asyncio.Transport):
         self._session: Any = tls._wrap_socket(plain, True)  # type: ignore[attr-defined]
         self._protocol = protocol
         self._outbox = outbox
+        self._rounds = rounds
+        self._in_rounds, self._is_dated = False, True
         self._unsent = bytearray()
         self._most_unsent_bytes = 64 << 10
-        self._closing = self._closed = self._answering = False
+        self._closing = self._closed = self._answering = self._paused = False
         self.resume_reading()
         protocol.connection_made(self)
 
-    def read(self) -> None:
+    def read(self, waited_us: int | None = 0) -> None:
         """Hand on what has come. The first reads are the handshake."""
         size = record_bytes = 0
         try:
@@ -81,15 +97,22 @@ class TlsTransport(asyncio.Transport):
             ended = True
         try:
             if size:
-                self._answering = True
+                self._answering, self._protocol.waited_us = True, waited_us or 0
                 self._protocol.data_received(bytes(_received[:size]))
                 self._answering = False
                 self.send()  # At once, since a Pong's delay widens the node's clock.
         except Exception:
             log.exception("closing a node's connection after an error")
             ended = True
+        self._is_dated &= waited_us is not None
+        can_wait = self._protocol.can_wait and self._is_dated and not (self._paused or self._closing)
         if ended:
             self.abort()
+        elif self._in_rounds and not can_wait:
+            self.resume_reading()
+        elif can_wait and not self._in_rounds and self._rounds.add(self._socket, self):
+            self._in_rounds = True
+            self._loop.remove_reader(self._socket.fileno())
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if not self._closing:
@@ -107,11 +130,15 @@ class TlsTransport(asyncio.Transport):
         self._most_unsent_bytes = high or self._most_unsent_bytes
 
     def pause_reading(self) -> None:
+        self._paused = True
         if not self._closed:
+            self._leave_rounds()
             self._loop.remove_reader(self._socket.fileno())
 
     def resume_reading(self) -> None:
+        self._paused = False
         if not self._closed:
+            self._leave_rounds()
             self._loop.add_reader(self._socket.fileno(), self.read)
 
     def is_closing(self) -> bool:
@@ -129,11 +156,17 @@ class TlsTransport(asyncio.Transport):
         if not self._closed:
             self._closing = self._closed = True
             self._unsent.clear()
+            self._leave_rounds()
             self._loop.remove_reader(self._socket.fileno())
             self._loop.remove_writer(self._socket.fileno())
             self._socket.close()
             self._loop.call_soon(self._protocol.connection_lost, None)
-            self._protocol = asyncio.Protocol()  # A cycle would wait hours for a full collection.
+            self._protocol = NodeProtocol()  # A cycle would wait hours for a full collection.
+
+    def _leave_rounds(self) -> None:
+        if self._in_rounds:
+            self._in_rounds = False
+            self._rounds.remove(self._socket)
 
     def _send(self) -> None:
         try:

@@ -1,1 +1,1 @@
-"""Halts, by hand or by rule, and telling others about verdicts."""
+"""Halts: taking them without a quorum, and announcing them."""

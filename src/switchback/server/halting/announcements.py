@@ -10,10 +10,11 @@ from typing import Literal
 
 import msgspec
 
-from switchback.analysis.report import DO_NOT_SHIP, Verdict
+from switchback.analysis.report import DO_NOT_SHIP, SHIP, Verdict
 from switchback.metadata.store import MetaStore
 from switchback.schedule.durations import format_instant
 from switchback.schedule.versions import History, Trip
+from switchback.wording.states import given_reason
 
 ANNOUNCEMENTS = "announcements/"
 MAX_UNDELIVERED = 32
@@ -29,6 +30,7 @@ class WebhookEvent(msgspec.Struct, frozen=True, kw_only=True):
     experiment: str
     at: str
     verdict: Verdict
+    may_ship: bool = False
     trip: Trip | None
     text: str
     """For a chat channel, so `&`, `<` and `>` are escaped."""
@@ -48,6 +50,7 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
     judged: str = ""
     """Stands for the history and the seals that the verdict is about."""
     halted: bool = False
+    resumes: int = 0
     finished: bool = False
     events: int = 0
     undelivered: tuple[WebhookEvent, ...] = ()
@@ -57,23 +60,32 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
     suspended_us: int = 0
     """The start of the last suspension that was announced."""
 
+    @property
+    def may_ship(self) -> bool:
+        return self.headline.startswith(SHIP) and not self.halted
+
     def after_suspension(self, history: History, now_us: int) -> "Announced":
         """One that is too small to stand in the way of a verdict is not worth a message."""
         news = [one for one in history.suspended(now_us) if one.suspect and one.from_us > self.suspended_us]
         if not news:
             return self
-        text = f"{history.name} is suspended, because {news[-1].trip}. {news[-1].trip.outlook}"
+        text = f"{history.name} is suspended, because {news[-1].why}. {news[-1].trip.outlook}"
+        if candidate := news[-1].candidate:
+            text = f"{history.name} has suspended {candidate}, because {news[-1].why}. The others go on."
         after = msgspec.structs.replace(self, suspended_us=news[-1].from_us)
         return after._owing("suspended", history, now_us, text, news[-1].trip)
 
     def after_halt(self, history: History, now_us: int) -> "Announced":
-        if self.halted or history.halted_us is None:
+        resumes = sum(gap.cause == "restore" for gap in history.gaps)
+        if resumes > self.resumes:
+            return msgspec.structs.replace(self, halted=False, resumes=resumes).after_halt(history, now_us)
+        if self.halted or history.halted_us is None or resumes < self.resumes:
             return self
         after = msgspec.structs.replace(self, halted=True, verdict=verdict_of_halt(history) or self.verdict)
         if history.halting_verdict and after.verdict != self.verdict:
             text = f"{history.name}: {DO_NOT_SHIP} {history.halting_verdict.finding}"
             after = after._owing("verdict", history, now_us, text)
-        how = "was ended by a restore" if history.loss else "was halted"
+        how = "was ended by a restore" if history.loss else "was halted" + given_reason(history.halt_reason)
         how = f"halted itself, because {history.halted_itself}" if history.halted_itself else how
         return after._owing(
             "halted", history, now_us, f"{history.name} {how}. Its nodes are told to run control."
@@ -91,7 +103,7 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
         )
         if finished and not self.finished:
             return after._owing("finished", history, now_us, f"{history.name} has finished. {headline}")
-        if verdict != before.verdict:
+        if (verdict, after.may_ship) != (before.verdict, before.may_ship):
             return after._owing("verdict", history, now_us, f"{history.name}: {headline}")
         return after
 
@@ -106,6 +118,7 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
             experiment=history.name,
             at=format_instant(now_us),
             verdict=self.verdict,
+            may_ship=self.may_ship and kind != "suspended",
             trip=trip or history.trip,
             text=html.escape(text, quote=False),
         )

@@ -1,7 +1,7 @@
 """Works out each recent experiment's verdict with nobody asking, and sees that its events are delivered.
 
-A verdict against treatment halts it. The senior server does the work. The others only read its
-outcome, for their Prometheus metrics.
+A verdict against treatment halts it. The server that the experiment is dealt to does the work. The others
+only read its outcome, for their Prometheus metrics.
 """
 
 import asyncio
@@ -15,12 +15,15 @@ from switchback.analysis.report import Verdict
 from switchback.clock import SECOND_US
 from switchback.errors import InputError, UnavailableError
 from switchback.metadata.store import MetaStore
+from switchback.metadata.watched_key import WatchedKey
+from switchback.periods import next_period
 from switchback.schedule.versions import HaltingVerdict, History
 from switchback.server.core import Core
-from switchback.server.halting.announcements import Announced, Announcements, verdict_of_halt
-from switchback.server.halting.usual_levels import UsualLevels
+from switchback.server.halting.announcements import ANNOUNCEMENTS, Announced, Announcements, verdict_of_halt
 from switchback.server.halting.webhook import try_delivery
 from switchback.server.results.briefs import Findings
+from switchback.server.watch.restarts import forget_restarts
+from switchback.server.watch.usual_levels import UsualLevels
 from switchback.service.exposition import Scrape
 
 RECENT_US = 7 * 24 * 3600 * SECOND_US
@@ -36,7 +39,8 @@ class Announcer:
         self._core = core
         self._findings = findings
         self._announcements = Announcements(meta)
-        self._usual = UsualLevels(meta)
+        self.key = WatchedKey(ANNOUNCEMENTS)
+        self._meta, self._usual = meta, UsualLevels(meta)
         self._deliveries: dict[str, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -66,23 +70,29 @@ class Announcer:
         now, histories = self._core.time.now(), self._core.catalog.histories
         return {name: one for name, one in histories.items() if now and one.end_us > now.low_us - RECENT_US}
 
+    def _dealt(self) -> dict[str, History]:
+        core = self._core
+        return {name: one for name, one in self._recent().items() if core.is_dealt(name) and core.can_store}
+
     def _now_us(self) -> int:
         return self._core.catalog.known_now().middle_us
 
     async def _read(self) -> None:
-        await self._announcements.read()
+        if self.key.is_due:
+            with self.key.reading():
+                await self._announcements.read()
         if self._core.is_senior and self._core.healthy:
             for name in self._announcements.by_name.keys() & self._core.catalog.histories.keys():
                 if self._core.catalog.histories[name].end_us <= self._now_us() - RECENT_US:
                     await self._usual.forget(name)
+                    await forget_restarts(self._meta, name)
                     await self._announcements.forget(name)
 
     async def _deliver_all(self, tasks: asyncio.TaskGroup) -> None:
         self._deliveries = {name: task for name, task in self._deliveries.items() if not task.done()}
-        if not self._core.is_senior:
-            return
-        for name, history in self._recent().items():
-            if history.halted_us is not None and not self._announcements.of(name).halted:
+        for name, history in self._dealt().items():
+            told = self._announcements.of(name)
+            if told.after_halt(history, 0) != told:
                 halted = partial(Announced.after_halt, history=history, now_us=self._now_us())
                 await self._announcements.change(name, halted)
             suspended = partial(Announced.after_suspension, history=history, now_us=self._now_us())
@@ -98,10 +108,7 @@ class Announcer:
                 self._deliveries[name] = tasks.create_task(_contained(delivery))
 
     async def _judge_all(self) -> None:
-        if self._core.is_senior:
-            await asyncio.gather(
-                *(_contained(partial(self._judge, each)) for each in self._recent().values())
-            )
+        await asyncio.gather(*(_contained(partial(self._judge, each)) for each in self._dealt().values()))
 
     async def _judge(self, history: History) -> None:
         basis = await self._findings.basis(history)
@@ -134,7 +141,7 @@ def _halts_now(history: History, halting: HaltingVerdict, now_us: int) -> bool:
 
 async def _repeat(pause_s: float, step: Callable[[], Awaitable[None]]) -> None:
     while True:
-        await asyncio.sleep(pause_s)
+        await next_period(pause_s)
         await _contained(step)
 
 

@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 
 from switchback.durable import make_folder, write_secret
+from switchback.periods import next_period
 from switchback.server.halting.halts import AskedHalt, Halts, LastRead
 from switchback.server.settings import HALTS_FILE
 
@@ -51,7 +52,7 @@ class HaltDisk:
     async def keep_saved(self) -> None:
         while True:
             await self.save()
-            await asyncio.sleep(_LOOK_EVERY_S)
+            await next_period(_LOOK_EVERY_S)
 
     def _write(self, content: _Content) -> None:
         write_secret(self._path, msgspec.json.encode(content, order="deterministic"))

@@ -40,6 +40,7 @@ class AskedHalt(msgspec.Struct, frozen=True):
     """The server's boot and monotonic clock, if it had no fleet time. `asked_us` is then its wall clock."""
     is_blind: bool = False
     """The server knew no experiment of that name. Then it holds only for one that existed by `asked_us`."""
+    reason: str = ""
 
 
 class KnownExperiment(msgspec.Struct, frozen=True):
@@ -93,6 +94,11 @@ class Halts:
         self._last_read = last_read
         self._catalog.access.load(last_read.credentials)
 
+    def repeat_recalled(self) -> None:
+        """The metadata will be replaced by a copy, which may lack the last halts that this server saw."""
+        for name in [name for name, known in self._last_read.experiments.items() if known.halted]:
+            self.ask(name, self.asked_now("switchback"))
+
     def obey(self, uncommitted: Mapping[str, AskedHalt]) -> None:
         """From now on, these are the halts that wait."""
         added = any(halt != self.uncommitted.get(name) for name, halt in uncommitted.items())
@@ -108,10 +114,11 @@ class Halts:
         """Those that wait, less any whose name has been given to an experiment since."""
         return {name: halt for name, halt in self.uncommitted.items() if self._is_meant(name, halt)}
 
-    def asked_now(self, by: str) -> AskedHalt:
+    def asked_now(self, by: str, reason: str = "") -> AskedHalt:
         if now := self._catalog.now():
-            return AskedHalt(now.middle_us, by)
-        return AskedHalt(self._clock.wall_us(), by, undated=(self._clock.boot(), self._clock.monotonic_us()))
+            return AskedHalt(now.middle_us, by, reason=reason)
+        undated = self._clock.boot(), self._clock.monotonic_us()
+        return AskedHalt(self._clock.wall_us(), by, undated=undated, reason=reason)
 
     def ask(self, name: str, halt: AskedHalt) -> None:
         """It holds on this process at once."""
@@ -133,8 +140,12 @@ class Halts:
                 self._catalog.history(name)
                 if not self._is_meant(name, halt := self.uncommitted.get(name, halt)):
                     raise InputError(f"{name} was created after this halt was asked for.")
-            history = await self._catalog.halt(name, halt.by, halt.trip, self._date_us(halt))
-        except InputError:
+            history = await self._catalog.halt(
+                name, halt.by, halt.trip, self._date_us(halt), reason=halt.reason
+            )
+        except InputError as error:
+            if not self._catalog.restoration.done:  # It may be about to be rebuilt.
+                raise UnavailableError(str(error)) from error
             self._forget(name)
             raise
         self._forget(name)

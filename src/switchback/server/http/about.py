@@ -7,7 +7,7 @@ from aiohttp import web
 
 from switchback.segments.replicated.https import ROOT
 from switchback.server.core import ServerCore
-from switchback.server.http.base import Failure, public, works_offline
+from switchback.server.http.base import Failure, open_to_teams, public, works_offline
 from switchback.server.http.routes import get
 from switchback.service.http import Health, json_response
 from switchback.service.openapi import Operation, described, document
@@ -46,6 +46,7 @@ def with_description(
     description: dict[str, Any] = {}
 
     @works_offline
+    @open_to_teams
     async def openapi(_: web.Request) -> dict[str, Any]:
         """This description."""
         if not description:

@@ -4,6 +4,9 @@ Under `/v1/`, GET takes a reader's or an admin's token and any other method an a
 `halt` can only halt. The catalog is read after the request arrives and before anything else, so every server
 gives the same answer, and a revoked token stops working everywhere at once. Under `/peer/`, only the servers'
 own token works.
+
+A team's token covers only some clusters. It may use a route whose path names an experiment or a cluster that
+it covers, and one that is marked `open_to_teams`. Every other route refuses it, so a new one cannot leak.
 """
 
 import asyncio
@@ -21,8 +24,10 @@ from switchback.api.credentials import token_hash
 from switchback.errors import FormatError, InputError, NotFoundError, SwitchbackError, UnavailableError
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.credentials import Credential
+from switchback.server.results.outliving import headers_of
 from switchback.service.bodies import read_body
 from switchback.service.http import json_response
+from switchback.wording.format import listed
 
 MAX_BODY_BYTES = 1 << 20
 MAX_PEER_BODY_BYTES = 256 << 20
@@ -36,6 +41,7 @@ RESPONSES = web.AppKey("responses", Counter[int])
 _CALLER = web.RequestKey("caller", Credential)
 _WORKS_OFFLINE = "works_offline"
 _OPEN_TO_HALT_ROLE = "open_to_halt_role"
+_OPEN_TO_TEAMS = "open_to_teams"
 _PUBLIC = "public"
 _HALT_WAITS_S = 0.2
 """For the latest credentials. An election in etcd takes longer than a halt may."""
@@ -71,6 +77,16 @@ def open_to_halt_role(handler: H) -> H:
     return handler
 
 
+def open_to_teams(handler: H) -> H:
+    """Marks a handler that keeps within the caller's scope by itself."""
+    setattr(handler, _OPEN_TO_TEAMS, True)
+    return handler
+
+
+def is_open_to_teams(handler: object) -> bool:
+    return hasattr(handler, _OPEN_TO_TEAMS)
+
+
 def public(handler: H) -> H:
     """Marks a handler that needs no token. Its answer must hold no data of the install."""
     setattr(handler, _PUBLIC, True)
@@ -97,6 +113,12 @@ def require_admin(request: web.Request) -> None:
         raise web.HTTPForbidden(text=f"This needs an admin credential, and the token is a {role}'s.")
 
 
+def require_clusters(request: web.Request, clusters: Iterable[str]) -> None:
+    scope = caller(request).scope
+    if outside := [cluster[:160] for cluster in clusters if not scope.covers(cluster)]:
+        raise web.HTTPForbidden(text=f"The token covers {listed(scope.patterns)}, and not {listed(outside)}.")
+
+
 @web.middleware
 async def _errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
@@ -109,7 +131,9 @@ async def _errors(request: web.Request, handler: Handler) -> web.StreamResponse:
         return response
     except SwitchbackError as error:
         status = next((status for kind, status in STATUSES if isinstance(error, kind)), 500)
-        return json_response(Failure(str(error)), status)
+        response = json_response(Failure(str(error)), status)
+        response.headers.update(headers_of(error))
+        return response
     except (web.HTTPException, ConnectionError):
         raise
     except Exception:
@@ -168,6 +192,20 @@ class _Gate:
                 raise web.HTTPForbidden(text="This token can only halt. Use a reader or admin credential.")
         elif request.method not in ("GET", "HEAD"):
             require_admin(request)
+        if not (credential.scope.is_whole or is_open_to_teams(handler)):
+            self._check_team(request)
+
+    def _check_team(self, request: web.Request) -> None:
+        named, scope = request.match_info, caller(request).scope
+        path = named.route.resource.canonical if named.route.resource else ""
+        if "/experiments/{name}" in path:
+            self._catalog.within(scope).history(named["name"])
+        elif "/clusters/{cluster}" in path:
+            require_clusters(request, [named["cluster"]])
+        elif path:
+            raise web.HTTPForbidden(
+                text=f"This concerns the whole install, and the token covers only {listed(scope.patterns)}."
+            )
 
     async def _read(self) -> None:
         """Requests share the next read, so that no number of them can flood the metadata store."""

@@ -10,9 +10,9 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 from aiohttp import web
 
+from switchback.analysis.candidates.report import AuditedSteps
 from switchback.analysis.label_results import breakdowns
-from switchback.analysis.neighbours import overlapping
-from switchback.analysis.pilot import Pilot
+from switchback.analysis.plans.pilot import Pilot
 from switchback.analysis.report import Breakdown, Results
 from switchback.analysis.results import pilot, results
 from switchback.api.blocks import BlockPage, Story, Waits
@@ -23,11 +23,15 @@ from switchback.schedule.rules import SETTLES_WITHIN_RANGE_US, check_range, sugg
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
+from switchback.server.http.base import caller
 from switchback.server.http.routes import get
-from switchback.server.results.blocks import block_page, sealed_story
+from switchback.server.results.blocks import block_page, sealed_story, with_names
 from switchback.server.results.by_cluster import waiting_blocks
+from switchback.server.results.outliving import CatchingUpError
 from switchback.server.results.owners import Owners, awaited, served_clusters
 from switchback.server.results.reader import Reader
+from switchback.server.results.screens import audited, with_ranking
+from switchback.server.results.verdicts import beside
 from switchback.server.scans.pool import ScanPool
 from switchback.server.scans.scan import Scan
 from switchback.service.openapi import Media
@@ -76,7 +80,8 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
         """Up to 1,000 sealed blocks, by cluster and number."""
         history = history_of(request)
         clusters = _clusters(history, query.cluster)
-        return await patiently(block_page(reader, history.name, clusters, query.of(history), _after(query)))
+        page = await patiently(block_page(reader, history.name, clusters, query.of(history), _after(query)))
+        return BlockPage([with_names(each, history_of(request)) for each in page.blocks], page.next)
 
     async def clusters(request: web.Request, query: _Clusters) -> list[str]:
         """The clusters that have a block."""
@@ -106,8 +111,9 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
         check_range("settles_within", query.settles_within_us or 0, SETTLES_WITHIN_RANGE_US)
         stored = query.settles_within_us is None
         analysis = results if stored else partial(results, settles_within_us=query.settles_within_us)
-        others = overlapping(history, catalog.histories.values())
-        found = await patiently(reader.analyze(history, analysis, others, keep=stored))
+        others, hidden = beside(history, catalog, [caller(request).scope])
+        found = await patiently(reader.analyze(history, analysis, others, hidden, keep=stored))
+        found = await patiently(with_ranking(found, reader, history))
         phase = phase_of(Summary.of(history, catalog.known_now().middle_us), not found.running)
         return msgspec.structs.replace(found, headline=headline_in(phase, found.headline))
 
@@ -124,6 +130,10 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
     async def audit(request: web.Request, query: _Span) -> _Events:
         """Recompute seals from the raw measurements. Lines of JSON, which end with `audited`."""
         return await scanned(request, "audit", query)
+
+    async def audit_steps(request: web.Request) -> AuditedSteps:
+        """Recompute each step of a screen of candidates from the seals."""
+        return await patiently(audited(reader, history_of(request)))
 
     async def export(request: web.Request, query: _Span) -> _Events:
         """Raw measurements and seals as Parquet. Lines of JSON, which end with `exported`."""
@@ -142,7 +152,7 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
             digests = {line.seal.plan.block: line.digest async for line in seals.lines({cluster: wanted})}
             late = {block: count for block, count in seals.late.get(cluster, {}).items() if block in digests}
             expiry = (await scans.retention.policy()).expiry
-            lost = tuple(filter(None, (each.lost_span_us(cluster) for each in catalog.histories.values())))
+            lost = tuple(span for each in catalog.histories.values() for span in each.lost_spans_us(cluster))
             return Scan(
                 kind,
                 history_of(request),
@@ -166,6 +176,7 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
         get(root + "/clusters/{cluster}/blocks/{block:[0-9]{1,15}}", story),
         get(root + "/results", verdict),
         get(root + "/breakdowns", by_label),
+        get(root + "/screen/audit", audit_steps),
         get(root + "/pilot", as_pilot),
         get(root + "/clusters/{cluster}/audit", audit, allow_head=False),
         get(root + "/clusters/{cluster}/export", export, allow_head=False),
@@ -182,7 +193,10 @@ async def story_of(
         )
     story = await patiently(sealed_story(reader, history.name, cluster, block))
     story = story or await patiently(_unsealed_story(catalog, reader, owners, history, cluster, block))
-    return msgspec.structs.replace(story, after_halt=story.end_us > (history.halted_us or story.end_us))
+    seal = story.seal and with_names(story.seal, history)
+    return msgspec.structs.replace(
+        story, seal=seal, after_halt=story.end_us > (history.halted_us or story.end_us)
+    )
 
 
 async def _unsealed_story(
@@ -213,7 +227,7 @@ async def patiently(work: Awaitable[T]) -> T:
         async with asyncio.timeout(PATIENCE_S):
             return await work
     except TimeoutError:
-        raise UnavailableError("This server is still catching up on sealed blocks. Try again.") from None
+        raise CatchingUpError("This server is still catching up on sealed blocks. Try again.") from None
 
 
 async def _stream(request: web.Request, scans: ScanPool, scan: Scan) -> web.StreamResponse:

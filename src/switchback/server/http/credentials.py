@@ -1,6 +1,8 @@
-"""Routes that issue, list, rotate and revoke credentials. All need an admin, and none carries a new token."""
+"""Routes that issue, list, rotate and revoke credentials. None carries a new token.
 
-import re
+All need an admin of the whole install. A team's could otherwise issue itself more shares of the shards.
+"""
+
 from typing import Annotated
 
 import msgspec
@@ -11,10 +13,10 @@ from switchback.errors import InputError
 from switchback.schedule.durations import format_duration
 from switchback.schedule.rules import MAX_CLUSTERS
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.catalog.credentials import MAX_GRACE_US, Credential
+from switchback.server.catalog.credentials import FORMAT, MAX_GRACE_US, TEAM_FORMAT, Credential
+from switchback.server.catalog.scope import check_patterns
 from switchback.server.http.base import caller, require_admin
 from switchback.server.http.routes import get, post
-from switchback.wire.limits import NAME_PATTERN
 
 
 class Issue(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -50,6 +52,7 @@ def routes(catalog: Catalog) -> list[web.RouteDef]:
         """Accept the token that has this SHA-256."""
         _check_clusters(body)
         fields = msgspec.structs.asdict(body)
+        fields["format"] = TEAM_FORMAT if body.clusters and body.role != "node" else FORMAT
         await catalog.change_credentials(
             lambda now_us: access.issue(Credential(**fields, created_us=now_us)), caller(request).id
         )
@@ -83,10 +86,4 @@ def routes(catalog: Catalog) -> list[web.RouteDef]:
 def _check_clusters(body: Issue) -> None:
     if body.role == "node" and not body.clusters:
         raise InputError("A node's credential works only for its clusters. Name them, or use '*' for all.")
-    if body.role != "node" and body.clusters:
-        raise InputError(f"Only a node's credential has clusters. Leave them out for the role {body.role}.")
-    for pattern in body.clusters:
-        if not re.match(NAME_PATTERN, pattern.replace("*", "x")):
-            raise InputError(
-                f"{pattern[:160]!r} matches no valid cluster name. Give one at a time; * is any text."
-            )
+    check_patterns(body.clusters)

@@ -9,23 +9,33 @@ import msgspec
 from aiohttp import web
 
 from switchback.errors import InputError, UnavailableError
-from switchback.schedule import rules
+from switchback.schedule import changes, rules
 from switchback.schedule.assignment import Coin
 from switchback.schedule.changes import Change, SetAsideChange
 from switchback.schedule.experiment import DEFAULT_COIN, Experiment
 from switchback.schedule.forecast import DiskForecast
+from switchback.schedule.starts import soonest_start_us
 from switchback.schedule.versions import History
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary, schedule_view
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import AskedHalt, Halts
-from switchback.server.http.base import caller, open_to_halt_role, works_offline
+from switchback.server.http.base import (
+    caller,
+    open_to_halt_role,
+    open_to_teams,
+    require_clusters,
+    works_offline,
+)
 from switchback.server.http.routes import get, post
+from switchback.server.placement.shares import check_share
 from switchback.server.results.disk_forecast import Forecaster
 from switchback.wire.limits import Instant
 
 
 class SubmittedExperiment(Experiment, frozen=True, kw_only=True):
+    start_us: int | None  # type: ignore[assignment]
+    """Null is `start = "now"`: a new experiment starts as soon as it can, and any other keeps its own."""
     coin: Coin | None = None  # type: ignore[assignment]
     """With none, an experiment that exists keeps its own, whatever the default is for a new one."""
 
@@ -48,6 +58,10 @@ class Incident(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     reason: str
 
 
+class _Why(msgspec.Struct, frozen=True):
+    reason: str = ""
+
+
 class _Window(msgspec.Struct, frozen=True):
     cluster: list[str] = []
     first_block: int | None = None
@@ -67,26 +81,36 @@ def routes(
     def now_us() -> int:
         return catalog.known_now().middle_us
 
-    def submitted(body: Submission) -> Experiment:
+    def submitted(request: web.Request, body: Submission) -> Experiment:
+        require_clusters(request, body.experiment.weights)
         if body.webhook:
             rules.check_webhook(body.webhook)
         stored = catalog.histories.get(body.experiment.name)
         fields = msgspec.structs.asdict(body.experiment)
         fields["coin"] = fields["coin"] or (stored.experiment.coin if stored else DEFAULT_COIN)
-        return Experiment(**fields)
+        if fields["start_us"] is None:
+            fields["start_us"] = (
+                stored.experiment.start_us if stored else soonest_start_us(body.experiment, now_us())
+            )
+        experiment = Experiment(**fields)
+        rules.check(experiment)
+        check_share(caller(request).scope, catalog.histories, experiment, now_us())
+        return experiment
 
     async def forecast(experiment: Experiment, force: bool) -> DiskForecast | None:
-        rules.check(experiment)
         return await forecaster.admit(experiment, force) if forecaster else None
 
+    @open_to_teams
     async def listing(request: web.Request) -> Listing:
         """Every experiment."""
-        summaries = [Summary.of(history, now_us()) for history in catalog.histories.values()]
-        return Listing(summaries, dict(catalog.broken))
+        seen = catalog.within(caller(request).scope)
+        return Listing([Summary.of(each, now_us()) for each in seen.histories.values()], dict(seen.broken))
 
+    @open_to_teams
     async def histories(request: web.Request) -> list[History]:
         """Every experiment's versions, as stored."""
-        return [msgspec.structs.replace(history, webhook="") for history in catalog.histories.values()]
+        seen = catalog.within(caller(request).scope)
+        return [history.public() for history in seen.histories.values()]
 
     async def show(request: web.Request) -> Summary:
         """One experiment."""
@@ -97,27 +121,55 @@ def routes(
         history = catalog.history(request.match_info["name"])
         return schedule_view(history, now_us(), query.cluster, query.first_block, query.blocks)
 
+    @open_to_teams
     async def create(request: web.Request, body: Submission) -> Change:
         """Create an experiment."""
-        experiment = submitted(body)
+        try:
+            check_not_anothers(request, body)
+            return await created(request, body)
+        finally:
+            check_not_anothers(request, body)  # Another call may have just created it.
+
+    def check_not_anothers(request: web.Request, body: Submission) -> None:
+        """Names are the whole install's, so a team learns that one is taken. It learns nothing else."""
+        require_clusters(request, body.experiment.weights)
+        stored = catalog.histories.get(body.experiment.name)
+        if stored and not caller(request).scope.covers_all(stored.named_clusters()):
+            raise rules.refuse("name", f"{stored.name} is taken. Choose a new name.")
+
+    async def created(request: web.Request, body: Submission) -> Change:
+        experiment = submitted(request, body)
         found = None
         if experiment.name not in catalog.histories:
             found = await forecast(experiment, body.force)
-            if catch_up:
+            if body.experiment.start_us is None:
+                experiment = submitted(request, body)  # The forecast took some time.
+            elif catch_up:
                 await catch_up(experiment.start_us)
         change = await catalog.create(experiment, caller(request).id, body.request, body.webhook or "")
         return msgspec.structs.replace(change, disk=found)
 
     async def edit(request: web.Request, body: Submission) -> Change:
         """Change the blocks that no grant covers yet."""
-        if body.experiment.name != request.match_info["name"]:
-            raise InputError(
-                "The experiment's `name` differs from the one in the path. A name cannot change."
-            )
-        experiment = submitted(body)
+        _check_name(request, body)
+        experiment = submitted(request, body)
         found = await forecast(experiment, body.force) if experiment.name in catalog.histories else None
         change = await catalog.edit(experiment, caller(request).id, body.request, body.webhook)
         return msgspec.structs.replace(change, disk=found)
+
+    @open_to_teams
+    async def apply(request: web.Request, body: Submission) -> Change:
+        """Create it, or else edit it. If it says this already nothing changes, even after its end or halt."""
+        _check_name(request, body)
+        if body.experiment.name not in catalog.within(caller(request).scope).histories:
+            try:
+                return await create(request, body)
+            except InputError:  # Another call may have just created it.
+                if body.experiment.name not in catalog.within(caller(request).scope).histories:
+                    raise
+        stored = catalog.history(body.experiment.name)
+        same = changes.unchanged(stored, submitted(request, body))
+        return same if same and body.webhook in (None, stored.webhook) else await edit(request, body)
 
     async def set_aside(request: web.Request, body: Incident) -> SetAsideChange:
         """Set aside the pairs of blocks that an unrelated incident touched, for good."""
@@ -126,11 +178,17 @@ def routes(
 
     @works_offline
     @open_to_halt_role
-    async def halt(request: web.Request) -> Summary | PartialHalt:
+    @open_to_teams
+    async def halt(request: web.Request, query: _Why) -> Summary | PartialHalt:
         """Put every node on control, for good. With no quorum it holds on this server, which answers 503."""
         name = request.match_info["name"]
         rules.check_name("name", name)
-        asked = halts.asked_now(caller(request).id)
+        scope, known = caller(request).scope, halts.last_read.experiments.get(name)
+        if not scope.covers_any(known.clusters if known else ()):
+            await catalog.read()  # The last read may be older than the experiment, or than an edit.
+            catalog.within(scope, shared=True).history(name)
+        catalog.check_restored()
+        asked = halts.asked_now(caller(request).id, changes.halt_reason(query.reason))
         halts.ask(name, asked)
         saving = asyncio.create_task(disk.save())
         if pass_on and name in halts.last_read.experiments:
@@ -148,9 +206,15 @@ def routes(
         get("/v1/experiments/{name}", show),
         get("/v1/experiments/{name}/schedule", schedule),
         post("/v1/experiments/{name}/edit", edit),
+        post("/v1/experiments/{name}/apply", apply),
         post("/v1/experiments/{name}/set-aside", set_aside),
         post("/v1/experiments/{name}/halt", halt, {Summary: 200, PartialHalt: 503}),
     ]
+
+
+def _check_name(request: web.Request, body: Submission) -> None:
+    if body.experiment.name != request.match_info["name"]:
+        raise InputError("The experiment's `name` differs from the one in the path. A name cannot change.")
 
 
 def _partial(name: str, known: Collection[str], synced: bool) -> PartialHalt:

@@ -1,42 +1,71 @@
 """What a server asks its reader about the seals. `reader_link` makes the calls."""
 
+import asyncio
+import contextlib
+import logging
 from collections.abc import Awaitable, Callable
 
+import msgspec
 from aiohttp import web
 
-from switchback.analysis.neighbours import overlapping
 from switchback.analysis.results import results
 from switchback.api.status import Concern
+from switchback.errors import SwitchbackError
 from switchback.schedule.versions import History, decode_history
 from switchback.segments.replicated.https import ROOT
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.results.briefs import Basis, Judged
-from switchback.server.results.fleet import exclusions as exclusions_in
-from switchback.server.results.fleet import latest_seals
+from switchback.server.http.questions import Answer, Question
+from switchback.server.results.fleet import exclusions, latest_seals
 from switchback.server.results.reader import Reader
-from switchback.server.results.verdicts import basis_of, judged
+from switchback.server.results.verdicts import basis_of, beside, judged
 from switchback.service.http import json_response
+
+log = logging.getLogger(__name__)
 
 
 def routes(catalog: Catalog, reader: Reader) -> list[web.RouteDef]:
-    async def basis(history: History) -> Basis:
-        return await basis_of(history, reader)
+    async def exclusions_of(history: History) -> list[Concern]:
+        return list(exclusions(await latest_seals(reader, history), [history]))
 
-    async def verdict(history: History) -> Judged:
-        return judged(
-            await reader.analyze(history, results, overlapping(history, catalog.histories.values()))
+    finders: dict[str, Callable[[History], Awaitable[object]]] = {
+        "basis": lambda history: basis_of(history, reader),
+        "exclusions": lambda history: reader.remembered(history, exclusions_of),
+    }
+
+    def history_of(question: Question) -> History:
+        """The answer is about the server's own copy. If ours is equal, it has its design worked out."""
+        ours, theirs = catalog.histories.get(question.experiment), bytes(question.history)
+        return ours if ours and ours.encode() == theirs else decode_history(theirs)
+
+    async def verdict(request: web.Request) -> web.Response:
+        history = history_of(msgspec.json.decode(await request.read(), type=Question))
+        # This headline is stored, for the webhook and for everyone who may see the experiment.
+        readers = (
+            each for each in catalog.access.credentials.values() if each.role != "node" and not each.revoked
         )
+        others, hidden = beside(history, catalog, (each.scope for each in readers))
+        return json_response(judged(await reader.analyze(history, results, others, hidden)))
 
-    async def exclusions(history: History) -> list[Concern]:
-        return list(exclusions_in(await latest_seals(reader, history)))
+    async def answer(number: int, question: Question) -> Answer:
+        try:
+            found = await finders[question.kind](history_of(question))
+            return Answer(number, msgspec.Raw(msgspec.json.encode(found)))
+        except SwitchbackError as error:
+            return Answer(number, error=str(error))
+        except Exception:  # One experiment's fault must not hide what is found of the others.
+            log.exception("Failed to find the %s of %s", question.kind, question.experiment)
+            return Answer(number, error="The server failed on this request. Its log has the cause.")
 
-    def route(find: Callable[[History], Awaitable[object]]) -> web.RouteDef:
-        async def answer(request: web.Request) -> web.Response:
-            """The answer is about the server's own copy. If ours is equal, it has its design worked out."""
-            history = decode_history(await request.read())
-            ours = catalog.histories.get(history.name, history)
-            return json_response(await find(ours if ours == history else history))
+    async def many(request: web.Request) -> web.StreamResponse:
+        questions = msgspec.json.decode(await request.read(), type=list[Question])
+        await (response := web.StreamResponse()).prepare(request)
+        with contextlib.suppress(ConnectionError):
+            for ready in asyncio.as_completed([answer(*each) for each in enumerate(questions)]):
+                await response.write(msgspec.json.encode(await ready) + b"\n")
+        return response
 
-        return web.post(f"{ROOT}/findings/{find.__name__}", answer)
+    async def works(_: web.Request) -> web.Response:
+        await catalog.read()
+        return json_response(True)
 
-    return [route(basis), route(verdict), route(exclusions)]
+    return [web.post(f"{ROOT}/findings/{each.__name__}", each) for each in (verdict, many, works)]

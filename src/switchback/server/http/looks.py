@@ -9,6 +9,7 @@ from switchback.schedule.versions import History
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
 from switchback.server.catalog.catalog import Catalog
+from switchback.server.catalog.scope import Scope
 from switchback.server.http.base import read_json
 from switchback.server.results.survey import Look, Survey
 
@@ -16,6 +17,7 @@ from switchback.server.results.survey import Look, Survey
 class _Wanted(msgspec.Struct, frozen=True):
     judged: list[str]
     watched: list[str]
+    scope: Scope
     quick: bool
 
 
@@ -25,7 +27,8 @@ def routes(catalog: Catalog, survey: Survey) -> list[web.RouteDef]:
         if not catalog.histories.keys() >= {*wanted.judged, *wanted.watched}:
             await catalog.read()
         judged, watched = (list(map(catalog.history, names)) for names in (wanted.judged, wanted.watched))
-        return web.Response(body=msgspec.msgpack.encode(await survey.look(judged, watched, wanted.quick)))
+        found = await survey.look(judged, watched, wanted.scope, wanted.quick)
+        return web.Response(body=msgspec.msgpack.encode(found))
 
     return [web.post(ROOT + "/look", look)]
 
@@ -37,7 +40,9 @@ class ServerSurvey:
         self._transport = transport
         self._server = server
 
-    async def look(self, judged: Sequence[History], watched: Sequence[History], quick: bool = False) -> Look:
-        wanted = _Wanted([each.name for each in judged], [each.name for each in watched], quick)
+    async def look(
+        self, judged: Sequence[History], watched: Sequence[History], scope: Scope, quick: bool = False
+    ) -> Look:
+        wanted = _Wanted([each.name for each in judged], [each.name for each in watched], scope, quick)
         answer = await self._transport.call(self._server, "POST", "look", msgspec.json.encode(wanted))
         return msgspec.msgpack.decode(answer, type=Look)

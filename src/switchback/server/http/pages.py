@@ -5,27 +5,30 @@ import contextlib
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from msgspec.structs import replace
 
-from switchback.analysis.neighbours import overlapping
 from switchback.api.overview import Overview
 from switchback.api.status import Concern, Standing
 from switchback.errors import NotFoundError, SwitchbackError, UnavailableError
 from switchback.ledger.seal import Seal
 from switchback.metadata.store import MetaStore
 from switchback.schedule.versions import History
-from switchback.schedule.views import Summary, schedule_view
+from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.history import events
-from switchback.server.http.base import public, works_offline
+from switchback.server.catalog.scope import Scope
+from switchback.server.http.base import caller, is_open_to_teams, open_to_teams, public, works_offline
 from switchback.server.http.blocks import patiently, story_of
 from switchback.server.http.looks import ServerSurvey
 from switchback.server.http.routes import get
-from switchback.server.results.fleet import fleet_view, latest_seals
+from switchback.server.results.fleet import arm_at, fleet_view, latest_seals, named
 from switchback.server.results.nodes import BEHIND_US, wanted_clusters
+from switchback.server.results.outliving import headers_of
 from switchback.server.results.owners import Owners, nodes_of
 from switchback.server.results.reader import Reader
+from switchback.server.results.screens import with_ranking
 from switchback.server.results.survey import PATIENCE_S, recent
-from switchback.server.results.verdicts import basis_of
+from switchback.server.results.verdicts import basis_of, beside
 from switchback.web import listing, render
 from switchback.web.overview import findings, overview
 from switchback.wording import concerns, states
@@ -38,10 +41,10 @@ def routes(
     def now_us() -> int:
         return catalog.known_now().middle_us
 
-    async def attention_to(history: History, all_sealed: bool) -> list[Concern]:
+    async def attention_to(history: History, all_sealed: bool, scope: Scope) -> list[Concern]:
         """What holds it up. Its verdict speaks for itself."""
         is_over = all_sealed or history.halted_us is not None
-        status = (await survey.look([], [] if is_over else [history], quick=True)).status
+        status = (await survey.look([], [] if is_over else [history], scope, quick=True)).status
         found = [
             c for c in status.attention if history.name in c.experiments or (c.holds_up_all and not is_over)
         ]
@@ -53,23 +56,27 @@ def routes(
         summary = Summary.of(history, now_us())
         all_sealed = summary.state == "finished" and (await patiently(basis_of(history, reader))).all_sealed
         phase = states.phase_of(summary, all_sealed)
-        return Standing(phase, states.standing(summary, phase), await attention_to(history, all_sealed))
+        attention = await attention_to(history, all_sealed, caller(request).scope)
+        return Standing(phase, states.standing(summary, phase), attention)
 
     async def overview_of(request: web.Request) -> Overview:
         """The results, past looks, the grid of blocks and the history."""
         history = catalog.history(request.match_info["name"])
-        others = overlapping(history, catalog.histories.values())
-        found = await patiently(reader.analyze(history, findings, others))
+        others, hidden = beside(history, catalog, [caller(request).scope])
+        found = await patiently(reader.analyze(history, findings, others, hidden))
+        found = replace(found, results=await patiently(with_ranking(found.results, reader, history)))
         seals, attention, done = await asyncio.gather(
             patiently(reader.seals(history.name, history.clusters())),
-            attention_to(history, not found.results.running),
+            attention_to(history, not found.results.running, caller(request).scope),
             events(meta, catalog, history, admin=False),
         )
         return await asyncio.to_thread(overview, found, history, now_us(), seals.late, attention, done)
 
-    async def experiments(_: web.Request) -> web.Response:
-        histories = sorted(catalog.histories.values(), key=lambda history: -history.end_us)
-        look, at_us = await survey.look(histories, histories), now_us()
+    @open_to_teams
+    async def experiments(request: web.Request) -> web.Response:
+        scope = caller(request).scope
+        histories = sorted(catalog.within(scope).histories.values(), key=lambda history: -history.end_us)
+        look, at_us = await survey.look(histories, histories, scope), now_us()
         rows = [listing.row(each, at_us, look.briefs.get(each.name), look.status) for each in histories]
         return await _page(
             "experiments", rows=listing.ordered(rows, look.status.attention), status=look.status, now_us=at_us
@@ -82,18 +89,19 @@ def routes(
         history = catalog.history(request.match_info["name"])
         cluster, number = request.match_info["cluster"], int(request.match_info["block"])
         story = await story_of(catalog, reader, owners, history, cluster, number)
-        letter = schedule_view(history, now_us(), [cluster], number, 1).arms[cluster]
         return await _page(
             "block",
             story=story,
-            arm="treatment" if letter == "T" else "control",
+            arm=arm_at(history, cluster, number),
             neighbours=_neighbours(history, cluster, number),
             metrics=history.version_at(number).experiment.metrics,
             set_aside=reasons_set_aside(history, number),
         )
 
-    async def fleet(_: web.Request) -> web.Response:
-        histories, runs = recent(catalog), list[list[Seal]]()
+    @open_to_teams
+    async def fleet(request: web.Request) -> web.Response:
+        seen = catalog.within(scope := caller(request).scope)
+        histories, runs = recent(seen), list[list[Seal]]()
 
         async def add_runs(history: History) -> None:
             with contextlib.suppress(SwitchbackError, TimeoutError):  # The look has a concern about that.
@@ -101,16 +109,19 @@ def routes(
                     runs.extend(await latest_seals(reader, history))
 
         look, _runs = await asyncio.gather(
-            survey.look(histories, histories), asyncio.gather(*map(add_runs, histories))
+            survey.look(histories, histories, scope), asyncio.gather(*map(add_runs, histories))
         )
-        wanted = wanted_clusters(catalog.histories, now_us())
+        wanted = wanted_clusters(seen.histories, now_us())
         view = await asyncio.to_thread(fleet_view, look.status, look.reports, runs, wanted)
+        known = seen.histories.values()
+        view = replace(view, flips=named(view.flips, known), unconfirmed=named(view.unconfirmed, known))
         return await _page("fleet", fleet=view, behind_us=BEHIND_US)
 
     async def roster(request: web.Request) -> web.Response:
         cluster = request.match_info["cluster"]
         return await _page("roster", cluster=cluster, nodes=nodes_of(await owners.view(cluster)))
 
+    @open_to_teams
     async def unknown(_: web.Request) -> web.Response:
         raise NotFoundError("There is no such page.")
 
@@ -123,10 +134,12 @@ def routes(
                 await catalog.read()
                 return await handler(request)
             except UnavailableError as error:
-                status = (await survey.look([], [])).status
-                return await _page("unavailable", status=status, why=str(error))
+                status = (await survey.look([], [], caller(request).scope)).status
+                response = await _page("unavailable", status=status, why=str(error))
+                response.headers.update(headers_of(error))
+                return response
 
-        return web.get(f"/v1/pages/{path}", handle)
+        return web.get(f"/v1/pages/{path}", open_to_teams(handle) if is_open_to_teams(handler) else handle)
 
     return [
         web.get("/", _fixed(render.page("shell"), "text/html")),

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import re
 from collections.abc import Awaitable, Callable
 from typing import cast
@@ -11,14 +12,18 @@ from aiohttp import web
 
 from switchback.errors import DiskFullError, FormatError, UnavailableError
 from switchback.segments.pack import check_place
-from switchback.segments.replicated.channel import UPGRADE, Channel, Place
+from switchback.segments.replicated.channel import SHARES_BUFFER, UPGRADE, Channel, Place
 from switchback.segments.replicated.https import ROOT
 from switchback.segments.replicated.local import LocalPacks
+from switchback.segments.replicated.write_buffer import WriteBuffer, open_offered
 from switchback.segments.store import SegmentKind
+from switchback.service.standing_calls import take_over
 from switchback.wire.frames import decode
 
 BODY_TIMEOUT_S = 60.0
 _PLACE = msgspec.msgpack.Decoder(Place)
+_NAMES = msgspec.msgpack.Decoder(list[str])
+_ASKED = msgspec.msgpack.Decoder(tuple[str, int, str])
 _NUMBER = re.compile(r"[0-9]{1,18}")
 
 
@@ -56,16 +61,24 @@ def routes(local: LocalPacks) -> list[web.RouteDef]:
     async def channel(request: web.Request) -> web.Response:
         if request.transport is None or request.headers.get("Upgrade") != UPGRADE["Upgrade"]:
             raise FormatError("a channel needs an Upgrade header")
-        serving.add(task := asyncio.create_task(_serve(Channel(request.transport), request.protocol, local)))
+        channel, shared = Channel(request.transport), open_offered(request.query.get("buffer", ""))
+        serving.add(task := asyncio.create_task(_serve(channel, shared, request.protocol, local)))
         task.add_done_callback(serving.discard)
-        return web.Response(status=101, headers=UPGRADE)
+        return web.Response(status=101, headers=UPGRADE | ({SHARES_BUFFER: "yes"} if shared else {}))
 
     async def probe(request: web.Request) -> None:
         await local.probe("kept" if request.query.get("shelf") == "kept" else "raw")
 
-    async def inventory(request: web.Request) -> bytes:
-        changes = await local.inventory(request.query.get("run", ""), _number(request, "cursor"))
-        return msgspec.msgpack.encode(changes)
+    async def inventory(request: web.Request) -> bytes | web.Response:
+        asked = request.query.get("run", ""), _number(request, "cursor"), request.query.get("asker", "")
+        return take_over(request, inventory_again) or msgspec.msgpack.encode(await local.inventory(*asked))
+
+    async def inventory_again(question: bytes) -> bytes:
+        return msgspec.msgpack.encode(await local.inventory(*decode(_ASKED, question, "question")))
+
+    async def look_up(request: web.Request) -> bytes:
+        names = decode(_NAMES, await request.read(), "list of packs")
+        return msgspec.msgpack.encode(await local.look_up(names))
 
     return [
         web.put(ROOT + "/packs/{pack}", guarded(write)),
@@ -75,6 +88,7 @@ def routes(local: LocalPacks) -> list[web.RouteDef]:
         web.post(ROOT + "/probe", guarded(probe)),
         web.post(ROOT + "/scrub", guarded(lambda _: local.scrub())),
         web.get(ROOT + "/inventory", guarded(inventory)),
+        web.post(ROOT + "/copies", guarded(look_up)),
     ]
 
 
@@ -91,22 +105,35 @@ def bucket_routes(require_room: Callable[[SegmentKind], Awaitable[None]]) -> lis
     return [web.post(ROOT + "/probe", probe)]
 
 
-async def _serve(channel: Channel, former: web.RequestHandler, local: LocalPacks) -> None:
+async def _serve(
+    channel: Channel, shared: WriteBuffer | None, former: web.RequestHandler, local: LocalPacks
+) -> None:
+    room_for = None if shared else functools.partial(_room_for, WriteBuffer())
     try:
         with contextlib.suppress(TimeoutError, UnavailableError, FormatError):
             while True:
-                await _take_write(channel, former, local)
+                channel.room_for = room_for  # The disk has done with the last frames.
+                await _take_write(channel, shared, former, local)
     finally:
         channel.abort()
 
 
-async def _take_write(channel: Channel, former: web.RequestHandler, local: LocalPacks) -> None:
+def _room_for(buffer: WriteBuffer, place: memoryview, size: int) -> memoryview | None:
+    with contextlib.suppress(FormatError):
+        return buffer.room_for(decode(_PLACE, place, "place").offset, size)
+    return None
+
+
+async def _take_write(
+    channel: Channel, shared: WriteBuffer | None, former: web.RequestHandler, local: LocalPacks
+) -> None:
     async with asyncio.timeout(2 * BODY_TIMEOUT_S):
         place = decode(_PLACE, await channel.receive(), "place")
         former.keep_alive(False)  # Or it would close the connection for bringing no HTTP request.
-        frames = await channel.receive()
+        in_buffer = shared.room_for(place.offset, place.shared_bytes) if shared else None
+        frames = in_buffer or await channel.receive()
     try:
-        await local.write(place.pack, place.offset, cast(bytes, frames))  # Nothing changes them any more.
+        await local.write(place.pack, place.offset, cast(bytes, frames))  # Nothing changes them meanwhile.
     except (FormatError, UnavailableError) as error:
         channel.send(str(error).encode() or b"failed")
     else:

@@ -26,7 +26,8 @@ def routes(halts: Halts) -> list[web.RouteDef]:
     async def take(request: web.Request) -> web.Response:
         passed = await read_json(request, PassedHalt)
         # Another server's own clocks mean nothing here.
-        halts.ask(passed.name, halts.asked_now(passed.halt.by) if passed.halt.undated else passed.halt)
+        halt = passed.halt
+        halts.ask(passed.name, halts.asked_now(halt.by, halt.reason) if halt.undated else halt)
         return json_response(None)
 
     return [web.post(ROOT + "/halts", take)]

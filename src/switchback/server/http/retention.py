@@ -11,7 +11,7 @@ from switchback.metadata.audit_trail import Act
 from switchback.schedule.durations import format_duration
 from switchback.schedule.rules import KEEP_RAW_RANGE_US
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.http.base import caller
+from switchback.server.http.base import caller, open_to_teams
 from switchback.server.http.routes import get, post
 
 MIN_KEEP_US, MAX_KEEP_US = KEEP_RAW_RANGE_US
@@ -30,6 +30,7 @@ def routes(catalog: Catalog, retention: Retention) -> list[web.RouteDef]:
         problem = retention.problem if policy.keep_us or policy.own else ""
         return RetentionView(policy.keep_us, max(dates_us, default=None), problem, policy.limits_own)
 
+    @open_to_teams
     async def show(_: web.Request) -> RetentionView:
         """How long raw measurements are kept."""
         return view(await retention.policy())

@@ -8,19 +8,23 @@ from switchback.api.checks import CheckRequest, ClusterCheck, Exposure
 from switchback.api.status import Status
 from switchback.errors import InputError
 from switchback.server.core import Core
-from switchback.server.http.base import caller, open_to_halt_role, works_offline
+from switchback.server.http.base import caller, open_to_halt_role, open_to_teams, works_offline
 from switchback.server.http.routes import get, post
 from switchback.server.results.halted import exposures_of
 from switchback.server.results.owners import Owners, nodes_of
 from switchback.server.results.survey import Survey, recent
+from switchback.server.results.team_view import report_within
 from switchback.wire.vouch import MAX_QUESTION_BYTES, CacheFinding
 
 
 def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
     @works_offline
-    async def status(_: web.Request) -> Status:
+    @open_to_teams
+    async def status(request: web.Request) -> Status:
         """The servers, the experiments, and what needs attention."""
-        return (await survey.look(recent(core.catalog), recent(core.catalog))).status
+        scope = caller(request).scope
+        histories = recent(core.catalog.within(scope))
+        return (await survey.look(histories, histories, scope)).status
 
     async def nodes(request: web.Request) -> list[Node]:
         """A cluster's roster."""
@@ -41,10 +45,15 @@ def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
         return await owners.check(request.match_info["cluster"], body)
 
     @open_to_halt_role
+    @open_to_teams
     async def exposure(request: web.Request) -> list[Exposure]:
         """What may still be on a halted experiment's treatment."""
-        reports = await owners.reports()
-        return exposures_of(core.catalog, core.catalog.history(request.match_info["name"]), reports)
+        scope, name = caller(request).scope, request.match_info["name"]
+        if core.catalog.within(scope, shared=True).history(name).halted_us is None:
+            await core.catalog.read()  # Another server may have just taken the halt.
+        history = core.catalog.within(scope, shared=True).history(name)
+        reports = [report_within(report, scope) for report in await owners.reports()]
+        return exposures_of(core.catalog.within(scope, shared=True), history, reports)
 
     return [
         get("/v1/status", status),

@@ -19,6 +19,7 @@ from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.rules import suggestion
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
+from switchback.server.http.base import caller, open_to_teams, require_clusters
 from switchback.server.http.routes import get
 from switchback.spans import union
 
@@ -34,12 +35,14 @@ class _Query(msgspec.Struct, frozen=True):
 
 
 def routes(catalog: Catalog, meta: MetaStore, store: SegmentStore) -> list[web.RouteDef]:
-    async def totals(_: web.Request, query: _Query) -> TotalsView:
+    @open_to_teams
+    async def totals(request: web.Request, query: _Query) -> TotalsView:
         """A metric outside experiments, over the last `days`, in steps of `minutes`."""
+        require_clusters(request, query.cluster)
         now_us, step_us = catalog.known_now().high_us, query.minutes * MINUTE_US
         first = (now_us - query.days * UNITS_US["d"]) // step_us
         steps, heads = now_us // step_us + 1 - first, await read_heads(meta)
-        known = set(map(cluster_of, heads))
+        known = set(filter(caller(request).scope.covers, map(cluster_of, heads)))
         for cluster in set(query.cluster) - known:
             raise NotFoundError(f"No node has reported for {cluster[:160]!r}.{suggestion(cluster, known)}")
         if len(wanted := set(query.cluster) or known) * steps > MAX_CELLS:

@@ -11,7 +11,7 @@ only frozen steps, which hold no measurements and so go to the kept packs, where
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -20,12 +20,12 @@ from typing import NamedTuple, TypeVar
 
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import DiskFullError, UnavailableError
-from switchback.log.chain import Move
+from switchback.log.chain import Move, encode_receipt
 from switchback.log.parts import put_whole
 from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata import audit_trail
 from switchback.metadata.store import MAX_OPERATIONS, Outcome
-from switchback.segments.store import FIRST_GROUP, Lane, PackGroup, Ref, SegmentKind
+from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest import limits
 from switchback.server.ingest.budget import Budget
@@ -36,7 +36,7 @@ from switchback.server.ingest.pace import EARLY_GAP_US
 from switchback.server.ingest.shard import Ready, Shard
 from switchback.server.metrics import Meters
 from switchback.server.placement.health import HealthMonitor
-from switchback.timing import COMMIT_TICK_US
+from switchback.server.ticks import until_tick_us
 
 OUTAGE_US = 2 * SECOND_US
 """No cycle counts for more towards anybody's silence. One that takes longer was an outage, and counts for
@@ -106,6 +106,8 @@ class CommitLoop:
         self._full = False
         self._may_seal = False
         """While they are full, the disks still have room on the kept packs."""
+        self._receipts: list[bytes] = []
+        """For the seals that were committed since the last write. They go with the next."""
 
     async def run(self) -> None:
         last_us = self.tick_us = self._clock.monotonic_us()
@@ -131,7 +133,7 @@ class CommitLoop:
                         owned.held.resume()
             last_us, lapses = began_us, self._health.lapses
             if began_us >= self.tick_us - _TIMER_ERROR_US:
-                self.tick_us = began_us + COMMIT_TICK_US
+                self.tick_us = began_us + until_tick_us(self._time.now())
             else:
                 shards = [owned for owned in shards if owned in asking]
             self._feeds.note_hung_doors()
@@ -167,6 +169,10 @@ class CommitLoop:
             self._pace.committed(large=cost_bytes > limits.BUDGET_BYTES // 4)
             self._meters.committed([s.ready for s in writes if s.held], self._clock.monotonic_us() - began_us)
         self._answer(steps)
+        if self._receipts and not writes:
+            receipts, self._receipts = self._receipts, []
+            with suppress(UnavailableError):  # Nobody waits for them.
+                await self._segments.put("kept", receipts)
 
     def _plan_next(self, owned: OwnedShard, ready: Ready, now: Interval) -> None:
         for errand in ready.errands:
@@ -225,10 +231,15 @@ class CommitLoop:
 
     async def _store(self, steps: list[_Taken], period: _Period) -> list[tuple[_Taken, Move]]:
         kind, drafts = steps[0].ready.kind, [step.ready.draft for step in steps if step.ready.draft]
-        lanes = [lane for step, draft in zip(steps, drafts, strict=True) for lane in step.shard.lanes(draft)]
+        groups = [
+            PackGroup(period.number, lane, self._owned.home_of(step.shard.cluster))
+            for step, draft in zip(steps, drafts, strict=True)
+            for lane in step.shard.lanes(draft)
+        ]
+        receipts, self._receipts = self._receipts, []
         raw, kept = await asyncio.gather(
-            self._put(kind, [draft.raw for draft in drafts], lanes, period.number),
-            self._put("kept", [draft.kept for draft in drafts]),
+            self._put(kind, [draft.raw for draft in drafts], groups),
+            self._put("kept", [receipts, *(draft.kept for draft in drafts)]),
         )
         self._health.store_ended(stored=raw is not None and kept is not None)
         if raw is None or kept is None:
@@ -239,15 +250,15 @@ class CommitLoop:
             return []
         return [
             (step, step.shard.log.move(draft, *refs))
-            for step, draft, *refs in zip(steps, drafts, raw, kept, strict=True)
+            for step, draft, *refs in zip(steps, drafts, raw, kept[1:], strict=True)
         ]
 
     async def _put(
-        self, kind: SegmentKind, drafts: list[list[bytes]], lanes: Iterable[Lane] = (), period: int = 0
+        self, kind: SegmentKind, drafts: list[list[bytes]], groups: Sequence[PackGroup] = ()
     ) -> list[list[Ref]] | None:
-        """None if there is no room. Raw segments come with a lane each."""
+        """None if there is no room. Raw segments come with a group each."""
         wholes = [whole for draft in drafts for whole in draft]
-        groups = [PackGroup(period, lane) for lane in lanes] if kind == "raw" else [FIRST_GROUP] * len(wholes)
+        groups = groups if kind == "raw" else [FIRST_GROUP] * len(wholes)
 
         async def put(group: PackGroup, segments: Sequence[bytes]) -> list[Ref]:
             return await self._insist(lambda: self._segments.put(kind, segments, group))
@@ -288,13 +299,15 @@ class CommitLoop:
                 )
                 if outcome.succeeded:
                     for step, move in heads.items():
-                        step.shard.log.committed(move.head, outcome.revision, step.ready.at_us)
+                        self._committed(step, move, outcome.revision)
                     return
-                outcome = await self._meta.transact(read=[*values, RETENTION])
+                outcome, _ = await asyncio.gather(  # Between regions each takes 0.2 s, and joiners wait.
+                    self._meta.transact(read=[*values, RETENTION]), self._catalog.refresh()
+                )
                 for step, move in list(heads.items()):
                     key = step.shard.log.key
                     if key in outcome.entries and outcome.entries[key].value == values[key]:
-                        step.shard.log.committed(move.head, outcome.revision_of(key), step.ready.at_us)
+                        self._committed(step, move, outcome.revision_of(key))
                         del heads[step]
                     elif outcome.revision_of(key) != step.shard.log.revision:
                         step.drop()
@@ -303,11 +316,15 @@ class CommitLoop:
                 if period.number != stored_in and any(step.ready.kind == "raw" for step in heads):
                     # No earlier attempt can commit any more.
                     heads = dict(await self._store(list(heads), period))
-                await self._catalog.refresh()
             except UnavailableError as error:
                 log.warning("cannot commit: %s", error)
                 self._meters.metadata_failures.inc()
                 await asyncio.sleep(_RETRY_US / SECOND_US)
+
+    def _committed(self, step: _Taken, move: Move, revision: int) -> None:
+        step.shard.log.committed(move.head, revision, step.ready.at_us)
+        if step.ready.draft and step.ready.draft.has_seals and move.head.reports:
+            self._receipts.append(encode_receipt(move.head.reports))
 
     async def _insist(self, attempt: Callable[[], Awaitable[T]]) -> T:
         while True:

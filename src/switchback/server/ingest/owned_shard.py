@@ -207,7 +207,12 @@ class OwnedShard:
             except UnavailableError as error:
                 log.warning("the shard of %s waits for its log: %s", self.name, error, extra=self._about)
                 await asyncio.sleep(_RETRY_REPLAY_S)
-        self.held = Shard(writer, ledger, self.senders, owner.catalog, self._clones)
+                with contextlib.suppress(UnavailableError):  # An operator may give up what it waits for.
+                    if (await owner.meta.transact(read=[writer.key])).revision_of(
+                        writer.key
+                    ) != writer.revision:
+                        return self.drop_ledger()
+        self.held = Shard(writer, ledger, self.senders, owner.catalog, self._clones, owner.server_token)
         self.stage, self.halts_known_us = Stage.SERVING, {}
         self._note_halts()
         self._owner.pace.ask(self)
@@ -248,12 +253,15 @@ class OwnedShard:
         line.host.detach(line)
         line.host, self._lines[sender] = self, line
         self.senders.add(sender)
+        self._owner.pace.streams += 1
+        sender.has_waited = self.held is None or sender.hello.stream in self.state.roster.streams
         if self.held:
-            self._owner.pace.ask(self)
+            self._hurry_for(sender)
 
     def detach(self, line: Line) -> None:
         del self._lines[line.sender]
         self.senders.remove(line.sender)
+        self._owner.pace.streams -= 1
         if self.held:
             self.held.left(line.sender)
             self._tell_duplicates_of(line.sender)
@@ -269,7 +277,11 @@ class OwnedShard:
             return None if message.can_wait else line.reply(self._grant(line.sender))
         self.senders.put(line.sender, message)
         if not (isinstance(message, Send) and message.can_wait):
-            self._owner.pace.ask(self)
+            self._hurry_for(line.sender)
+
+    def _hurry_for(self, sender: Sender) -> None:
+        pace = self._owner.pace
+        pace.ask(self) if sender.has_waited or sender.lacks_credit else pace.ask_if_quiet(self)
 
     def follow_catalog(self) -> bool:
         """Return whether the cluster's experiments have changed. Every node then gets a new grant.
@@ -304,6 +316,7 @@ class OwnedShard:
                 ack, last = answer.ack, answer.last
                 sender.welcomed |= answer.welcome
                 sender.taken_bytes = 0
+                sender.has_waited &= not answer.batches
                 is_shared = self.held is not None and self.state.callbacks.is_shared(sender.hello.stream)
                 grant = self._grant(sender) if answer.welcome or sender.wants_grant or is_shared else None
                 sender.wants_grant, sender.last_ack = False, ack or sender.last_ack
@@ -326,7 +339,7 @@ class OwnedShard:
         if (ack := sender.last_ack) and ack.credit_bytes < credit_bytes:
             ack = sender.last_ack = replace(ack, credit_bytes=credit_bytes, late=())
             self._lines[sender].reply(ack, ack=AckSummary(0, ack.next_seq, credit_bytes))
-        return ack is not None and sender.queued_bytes + sender.taken_bytes < ack.credit_bytes
+        return ack is not None and not sender.lacks_credit
 
     async def mark(self, stream: str, gone: bool, by: str) -> None:
         """Return once the mark is committed. The stream may close first, or leave in a split."""

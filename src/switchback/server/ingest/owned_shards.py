@@ -3,29 +3,29 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
-from fnmatch import fnmatchcase
 
 from msgspec.structs import replace
 
 from switchback.clock import Clock
-from switchback.ledger.shards import cluster_of
 from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
+from switchback.server.catalog.scope import WHOLE
 from switchback.server.fleet_time import FleetTime
 from switchback.server.ingest.feeds import Line
 from switchback.server.ingest.owned_shard import OwnedShard, Stage
 from switchback.server.ingest.pace import Pace
-from switchback.server.placement.assignment import MAX_SHARDS, SPARE_SHARDS
+from switchback.server.placement import shares
+from switchback.server.placement.assignment import MAX_SHARDS
 from switchback.server.placement.briefing import Report
 from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat import ShardLoad
 from switchback.server.placement.membership import Membership
 from switchback.timing import BATCH_INTERVAL_US
-from switchback.wire.messages import Close, Refuse, Renew, Send, Welcome
+from switchback.wire.messages import Close, Hello, Refuse, Renew, Send, Welcome
 
-_CLAIMS_AT_ONCE = 8
-"""Each needs a connection to etcd, and a hundred handshakes at once would all time out."""
+_CLAIMS_AT_ONCE = 64
+"""They share one connection to etcd, which must answer all of them within a second."""
 _REPLAYS_AT_ONCE = 4
 """Each holds a chapter of its log in memory."""
 
@@ -89,16 +89,23 @@ class OwnedShards:
     def redial_us(self) -> int:
         return self._membership.assignment.redial_us
 
+    def home_of(self, cluster: str) -> str:
+        """The region in which to keep its raw copies. One that is owned elsewhere must not rest on it."""
+        assignment = self._membership.assignment
+        return assignment.home_of(cluster) if assignment.may_own(self._membership.identity, cluster) else ""
+
     def welcome(self) -> Welcome:
-        servers = self._membership.servers.values()
-        return Welcome(tuple(server.ingest_address for server in servers if server.live), BATCH_INTERVAL_US)
+        servers = [server for server in self._membership.servers.values() if server.live]
+        regions = tuple(map(self._membership.assignment.region_of, servers))
+        addresses = tuple(server.ingest_address for server in servers)
+        return Welcome(addresses, BATCH_INTERVAL_US, regions if any(regions) else ())
 
     def route(self, line: Line) -> None:
         line.host, self._lobby.lines[line] = self._lobby, None
         hello, assignment = line.sender.hello, self._membership.assignment
         if (name := assignment.shard_of(hello)) not in self.shards and self._is_ours(name):
-            if name not in assignment.owners and not self._has_room_for(name):
-                return line.reply(last=Refuse("limit", f"this install has {MAX_SHARDS} shards, the limit"))
+            if name not in assignment.owners and (why := self._why_no_room(hello)):
+                return line.reply(last=Refuse("limit", why))
             self._open(name)
             self.wants_briefing.set()
         if name in self.shards and self.shards[name].may_hold(hello):
@@ -153,24 +160,20 @@ class OwnedShards:
         assignment = self._membership.assignment
         return not assignment.overflows or shard.name in assignment.owners or bool(shard.senders.by_stream)
 
-    def _has_room_for(self, cluster: str) -> bool:
+    def _why_no_room(self, hello: Hello) -> str | None:
+        """For a new cluster. Those of experiments were counted when they were created."""
+        if hello.cluster in self.catalog.clusters():
+            return None
+        assignment, access = self._membership.assignment, self.catalog.access
+        credential = access.identify(hello.token)
         listed = {name for name, shard in self.shards.items() if self._is_listed(shard)}
-        shards = listed | self._membership.assignment.owners.keys()
-        if len(shards) < MAX_SHARDS or cluster in self.catalog.clusters():
-            return True
-        return len(shards) < MAX_SHARDS + SPARE_SHARDS and self._is_set_apart(cluster, shards)
-
-    def _is_set_apart(self, cluster: str, shards: set[str]) -> bool:
-        """Whether a credential is for it and not for most of those, or the reverse. A sample will do."""
-        sample = [cluster_of(shard) for shard in sorted(shards)[:: 1 + len(shards) // 32]]
-
-        def reaches(patterns: tuple[str, ...], name: str) -> bool:
-            return any(fnmatchcase(name, pattern) for pattern in patterns)
-
-        return any(
-            reaches(patterns, cluster) != (2 * sum(reaches(patterns, each) for each in sample) > len(sample))
-            for patterns in {each.clusters for each in self.catalog.access.credentials.values()}
-        )
+        if len(listed | assignment.owners.keys()) >= MAX_SHARDS:
+            return f"this install has {MAX_SHARDS} shards, the limit"
+        scopes = (each.scope for each in access.credentials.values() if each.role == "node" and each.lasting)
+        share = shares.share_for(hello.cluster, credential.scope, scopes) if credential else WHOLE
+        if not shares.has_share_left(share, assignment, listed):
+            return f"the clusters of this token have their share of {shares.TEAM_SHARDS} shards"
+        return None
 
     def _open(self, name: str) -> None:
         self.shards[name] = shard = OwnedShard(name, self)

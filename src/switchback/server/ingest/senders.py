@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Iterable, Iterator
 
-from switchback.server.flow_control import weight_bytes
+from switchback.server.flow_control import BASE_BYTES, weight_bytes
 from switchback.server.ingest.traffic import Meter
 from switchback.spans import Span
 from switchback.wire.batch import Group
@@ -23,6 +23,8 @@ class Sender:
         self.queued_bytes = self.taken_bytes = 0
         """In its inbox, and in steps that have not been answered."""
         self.welcomed = False
+        self.has_waited = False
+        """It has lost a server or an owner, and no batch has been answered since."""
         self.wants_grant = False
         """With its next answer."""
         self.last_ack: Ack | None = None
@@ -33,6 +35,11 @@ class Sender:
         self.successor_place: str | None = None
         self.unreported_us: Span | None = None
         """From its stream's watermark to its own end. See `clones` for all three."""
+
+    @property
+    def lacks_credit(self) -> bool:
+        credit_bytes = self.last_ack.credit_bytes if self.last_ack else BASE_BYTES
+        return self.queued_bytes + self.taken_bytes >= credit_bytes
 
     def put(self, message: Send | Close) -> None:
         self.queued_bytes += weight_bytes(message)

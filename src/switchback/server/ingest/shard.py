@@ -7,14 +7,14 @@ then send the answers. If the commit fails, the shard is thrown away and replaye
 
 import logging
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from math import inf
 from typing import Any
 
 import msgspec
 
 from switchback.clock import SECOND_US
-from switchback.ledger import rewind, sealing
+from switchback.ledger import lost, rewind, sealing
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Join, Mark, Open, Resume, Rewind, Split, Step, Unlist, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT, Report
@@ -34,6 +34,7 @@ from switchback.server.ingest.archiver import Archiver
 from switchback.server.ingest.clones import Clones
 from switchback.server.ingest.errands import Errand, ErrandList
 from switchback.server.ingest.refolder import DoubtsOf, Refolder
+from switchback.server.ingest.rollback import RollbackCheck
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.siblings import Siblings
 from switchback.server.ingest.splitting import Splitting
@@ -83,7 +84,13 @@ class Ready:
 
 class Shard:
     def __init__(
-        self, log: LogWriter, ledger: Ledger, senders: Senders, catalog: Catalog, clones: Clones | None = None
+        self,
+        log: LogWriter,
+        ledger: Ledger,
+        senders: Senders,
+        catalog: Catalog,
+        clones: Clones | None = None,
+        server_token: str = "",
     ) -> None:
         self.cluster = ledger.state.cluster
         self.log = log
@@ -97,6 +104,7 @@ class Shard:
         self._refolder = Refolder(self._errands)
         self._archiver = Archiver(self._errands)
         self._siblings = Siblings(log, self._errands)
+        self._rollback = RollbackCheck(ledger, catalog, self._errands, server_token)
         self._splitting = Splitting()
         self._ready_blocks: dict[str, int] = {}
         self._left_us = dict.fromkeys(ledger.state.roster.streams, ledger.state.worked_us)
@@ -202,12 +210,14 @@ class Shard:
         # The time before a new owner's first step was not its own, and the old owner may have counted it.
         ledger.advance(at_us, state.worked_us + (0 if self._resumed else worked_us - self._owner_worked_us))
         self._owner_worked_us = worked_us
-        step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
+        step = self._new_step()
         step.keeps_late_rows, step.keeps_every_row = self._keeps_late_rows, self._catalog.lacks_experiment
         if ledger.owes_upgrade:
             step.apply(Upgrade(LATEST_FORMAT))
         if rewinds:
             step.apply(Rewind())
+        for record in lost.records_due(state, self._catalog.with_gaps):
+            step.apply(record)
         for plan in plans:
             step.apply(Open(plan))
         if len(plans) == limits.STEP_OPENS:  # Nothing else may happen while a block that has begun is shut.
@@ -235,6 +245,11 @@ class Shard:
         must_log |= self._ready_blocks != self.log.head.ready
         return self._ready(step, state_before, unfinished, marked, acts, cost_bytes, share_bytes, must_log)
 
+    def _new_step(self) -> StepBuilder:
+        step = StepBuilder(self.ledger, self._archiver, self._catalog.rounding(self.cluster))
+        step.admits, step.sign = self._rollback.admits, self._rollback.sign
+        return step
+
     def _waits_for_time(self, at_us: int) -> bool:
         """Whether a rewind to then would forget seals, though nobody has set time back through them.
 
@@ -256,14 +271,12 @@ class Shard:
             each.stop()  # What they are reading and storing is of the whole range.
         self._splitting = Splitting()
         upper = upper_half(ledger, at)
-        step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
+        step = self._new_step()
         step.apply(Split(state.start, at))
         for sender in [*self._senders.by_stream.values(), *self._senders.couriers]:
             if not state.holds(sender.hello.stream, sender.hello.role):
                 step.send_away(sender, AttachAgain())
-        ready = self._ready(step, None, unfinished=True)
-        assert ready.draft
-        return replace(ready, draft=self.log.with_new_shard(ready.draft, upper))
+        return self._ready(step, None, unfinished=True, upper=upper)
 
     def frozen_step(self, may_log: bool, marks: Sequence[Mark]) -> Ready:
         """A step for full disks, in which the ledger's time stands still and no batch is taken.
@@ -278,7 +291,7 @@ class Shard:
             if may_log and (needs_raw or self._is_migrating or writer.wants_checkpoint)
             else None
         )
-        step = StepBuilder(ledger, self._archiver, self._catalog.rounding(self.cluster))
+        step = self._new_step()
         if state_before and ledger.owes_upgrade:
             step.apply(Upgrade(LATEST_FORMAT))
         self._senders.unpark()
@@ -304,12 +317,14 @@ class Shard:
         share_bytes: int = 0,
         must_log: bool = False,
         kind: SegmentKind = "raw",
+        upper: Ledger | None = None,
     ) -> Ready:
         state, draft, reports = self.ledger.state, None, step.merged_reports()
         if step.records or state_before or must_log or marks:
             logged = Step(state.at_us, state.worked_us, step.records)
+            self.log.revisions_before = self._catalog.restoration.revisions_before
             draft = self.log.draft(
-                logged, reports, state_before, self._ready_blocks, state.parts, step.totals
+                logged, reports, state_before, self._ready_blocks, state.parts, step.totals, upper
             )
         return Ready(
             at_us=state.at_us,
@@ -408,6 +423,8 @@ class Shard:
 
     def _seal(self, step: StepBuilder) -> bool:
         """Seal the blocks that are due. Return whether the step had no room for more."""
+        if self._rollback.holds_seals(self.blind_us):
+            return False
         waiting, state = self._senders.waiting(), self.ledger.state
         born_us = min(
             (s.born_us for s in waiting if not (s.welcomed or state.roster.active(s.hello.stream))),

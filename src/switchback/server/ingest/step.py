@@ -7,6 +7,7 @@ complete. The answers leave the server only after it. If the commit fails, the l
 from collections import Counter
 from collections.abc import Callable
 from itertools import chain
+from operator import attrgetter
 
 import msgspec
 from msgspec.structs import replace
@@ -51,6 +52,7 @@ _COLUMN_COST_BYTES = 4096
 """A batch with many small groups costs far more to fold than its size suggests."""
 _FREE_GROUPS = 4
 _NOTE_COST_BYTES = 1024
+_FIRST_US = attrgetter("first_us")
 _TRIES = 3
 """So many Hellos with no batch are signs of life, since a call or an adopter can fail by chance."""
 
@@ -91,6 +93,10 @@ class StepBuilder:
         """Whether the step will be kept for as long as late rows from that time on must be."""
         self.keeps_every_row = False
         """Also those that are outside every block that is known."""
+        self.admits: Callable[[Hello, int], bool] = lambda hello, next_seq: True
+        """Whether to take a Hello now, given the first batch of its stream that the log lacks."""
+        self.sign: Callable[[Hello, int], bytes] = lambda hello, next_seq: b""
+        """An Ack, so that its node can show a rollback with it."""
         self._outside: Outside | None = None
         self._ledger = ledger
         self._archiver = archiver
@@ -157,7 +163,7 @@ class StepBuilder:
         hello, state = sender.inbox[0], self._ledger.state
         if isinstance(hello, Hello) and not hello.courier and state.roster.active(hello.stream):
             owed = _PendingAnswer(mark=state.progress[hello.stream], welcome=True)
-            if self._owe_answers(sender, owed, hello.unanswered_seq):
+            if self._answer_hello(sender, owed, hello):
                 self._owed[sender] = owed
                 sender.take()
 
@@ -185,6 +191,7 @@ class StepBuilder:
             if owed.from_seq is not None:
                 credit_bytes = window_bytes(owed.answered_bytes, share_bytes)
                 ack = self._ack(sender.hello.stream, owed, owed.from_seq, credit_bytes)
+                ack = replace(ack, signature=self.sign(sender.hello, ack.next_seq))
             answers.append((sender, Answer(owed.welcome, ack, owed.batches, owed.last)))
         return answers
 
@@ -217,9 +224,14 @@ class StepBuilder:
             owed.from_seq, owed.old = from_seq, old
         return True
 
+    def _answer_hello(self, sender: Sender, owed: _PendingAnswer, hello: Hello) -> bool:
+        """False if it must wait."""
+        may_come = self.admits(hello, owed.mark.next_seq)
+        return may_come and self._owe_answers(sender, owed, hello.unanswered_seq)
+
     def _greet(self, sender: Sender, hello: Hello, owed: _PendingAnswer) -> bool:
         """A closed stream stays off the roster, unless it turns out to have more to say."""
-        if not self._owe_answers(sender, owed, hello.unanswered_seq):
+        if not self._answer_hello(sender, owed, hello):
             return False
         entry = self._ledger.state.roster.streams.get(hello.stream)
         if entry and hello.place in entry.cut_off_places:
@@ -257,65 +269,89 @@ class StepBuilder:
         return True
 
     def _deliver(self, sender: Sender, send: Send, owed: _PendingAnswer) -> int | None:
-        hello, mark = sender.hello, owed.mark
-        seq = mark.next_seq
+        """A batch that is stored already gets only its answer."""
+        checked = self._check(sender.hello, send, owed.mark)
+        if isinstance(checked, Refuse):
+            owed.last = checked
+            return len(send.batch)
+        batch, planes = checked
+        if not self._admit(sender, send, batch, owed):
+            return None
+        cost_bytes = len(send.batch) + len(planes)
+        if len(batch.groups) > _FREE_GROUPS:
+            cost_bytes += sum(1 + len(g.metrics) for g in batch.groups[_FREE_GROUPS:]) * _COLUMN_COST_BYTES
+        if batch.seq >= owed.mark.next_seq and self._enrol(sender, owed):
+            self._meter(sender, send, batch)
+            cost_bytes += self._fold(sender, send, batch, planes, owed) * _NOTE_COST_BYTES
+        return cost_bytes
+
+    def _check(self, hello: Hello, send: Send, mark: DedupeMark) -> tuple[Batch, bytes] | Refuse:
+        """The batch, with its planes if it is new. This changes nothing."""
+        state, seq = self._ledger.state, mark.next_seq
         try:
             batch = decode_batch(send.batch)
             seq = batch.seq
             if batch.stream != hello.stream:
                 raise FormatError("the batch is of another stream")
-            if hello.role == "source" and seq >= mark.next_seq:
-                check_owner(self._ledger.state, hello.node, batch)
-            planes = unpack_payload(batch) if seq >= mark.next_seq else b""
+            if seq < mark.next_seq:
+                return batch, b""
+            if hello.role == "source":
+                check_owner(state, hello.node, batch)
+            planes = unpack_payload(batch)
         except FormatError as error:
-            owed.last = Refuse("bad_batch", str(error), seq)
-            return len(send.batch)
+            return Refuse("bad_batch", str(error), seq)
         if refusal := _out_of_line(hello, send, seq, mark):
-            owed.last = refusal
-            return len(send.batch)
-        if seq >= mark.next_seq and not is_allowed(batch, self._rounding, self._ledger.state.at_us):
-            owed.last = Refuse("unavailable", f"batch {seq} is rounded more than an experiment now allows")
-            return len(send.batch)
-        if seq >= mark.next_seq and batch.groups:
-            from_us = min(group.first_us for group in batch.groups) + shift_of(batch, send.shift_us)
-            if from_us < self._ledger.state.sealed.until_us and not self.keeps_late_rows(from_us):
-                return None
-        if not self._owe_answers(sender, owed, seq):
-            return None
+            return refusal
+        if not is_allowed(batch, self._rounding, state.at_us):
+            return Refuse("unavailable", f"batch {seq} is rounded more than an experiment now allows")
+        return batch, planes
+
+    def _admit(self, sender: Sender, send: Send, batch: Batch, owed: _PendingAnswer) -> bool:
+        """Whether this step takes the batch. If so, it owes the answer."""
+        late_until_us = self._ledger.state.sealed.until_us
+        if batch.seq >= owed.mark.next_seq and batch.groups:
+            from_us = min(map(_FIRST_US, batch.groups)) + shift_of(batch, send.shift_us)
+            if from_us < late_until_us and not self.keeps_late_rows(from_us):
+                return False
+        if not self._owe_answers(sender, owed, batch.seq):
+            return False
         owed.answered_bytes += len(send.batch)
-        cost_bytes = len(send.batch) + len(planes)
-        if seq >= mark.next_seq and self._enrol(sender, owed):
-            held_back_us = sender.held_back_us(self._ledger.state.worked_us)
-            record = Deliver(
-                send.batch, send.shift_us, send.after_gap, hello.courier, send.clock_in_doubt, held_back_us
-            )
-            if (most_us := send.watermark_at_most_us) is not None and most_us < (batch.watermark_us or 0):
-                record = replace(record, watermark_at_most_us=most_us)
-            sender.note_batch(batch.groups)
-            self.delivered += (count := batch.count)
-            state = self._ledger.state
-            entry = state.roster.streams[hello.stream]
-            if hello.place != entry.place:
-                record = replace(record, place=hello.place)
-            span_us = min(batch.watermark_us or 0, state.at_us) - entry.watermark_us
-            sender.meter.add(batch, count, len(send.batch), max(0, span_us))
-            if batch.watermark_us is not None:
-                values = sum(group.count * (1 + len(group.metrics)) for group in batch.groups)
-                self.values[batch.watermark_us // TRAFFIC_SPAN_US] += values
-            if is_repeat(state, batch) or self._is_totalled(record, batch, planes, mark):
-                copy_of = checksum_of(batch, send.batch)
-                batch, planes = replace(batch, format=2, groups=(), payload=b"", copy_of=copy_of), b""
-                record = replace(record, batch=msgspec.msgpack.encode(batch))
-            self.records.append(record)
-            if notes := self._ledger.deliver(record, batch, planes):
-                self.reports += notes
-                answer = self._ledger.state.late[hello.stream][-1]
-                self.late += answer.count
-                owed.late_bytes += answer_bytes(answer)
-                cost_bytes += len(notes) * _NOTE_COST_BYTES
-        if len(batch.groups) > _FREE_GROUPS:
-            cost_bytes += sum(1 + len(g.metrics) for g in batch.groups[_FREE_GROUPS:]) * _COLUMN_COST_BYTES
-        return cost_bytes
+        return True
+
+    def _meter(self, sender: Sender, send: Send, batch: Batch) -> None:
+        """Call it before the ledger has the batch."""
+        state, count, watermark_us = self._ledger.state, batch.count, batch.watermark_us
+        span_us = min(watermark_us or 0, state.at_us) - state.roster.streams[batch.stream].watermark_us
+        sender.note_batch(batch.groups)
+        sender.meter.add(batch, count, len(send.batch), max(0, span_us))
+        self.delivered += count
+        if watermark_us is not None:
+            for group in batch.groups:
+                self.values[watermark_us // TRAFFIC_SPAN_US] += group.count * (1 + len(group.metrics))
+
+    def _fold(self, sender: Sender, send: Send, batch: Batch, planes: bytes, owed: _PendingAnswer) -> int:
+        """Give the batch to the ledger and the log. Return for how many blocks it was late."""
+        state, held_back_us = self._ledger.state, sender.held_back_us(self._ledger.state.worked_us)
+        record = Deliver(
+            send.batch, send.shift_us, send.after_gap, sender.hello.courier, send.clock_in_doubt, held_back_us
+        )
+        if sender.hello.place != state.roster.streams[batch.stream].place:
+            record = replace(record, place=sender.hello.place)
+        if send.only_for:
+            record = replace(record, only_for=send.only_for)
+        if (most_us := send.watermark_at_most_us) is not None and most_us < (batch.watermark_us or 0):
+            record = replace(record, watermark_at_most_us=most_us)
+        if is_repeat(state, batch) or self._is_totalled(record, batch, planes, owed.mark):
+            copy_of = checksum_of(batch, send.batch)
+            batch, planes = replace(batch, format=2, groups=(), payload=b"", copy_of=copy_of), b""
+            record = replace(record, batch=msgspec.msgpack.encode(batch))
+        self.records.append(record)
+        if notes := self._ledger.deliver(record, batch, planes):
+            self.reports += notes
+            answer = state.late[batch.stream][-1]
+            self.late += answer.count
+            owed.late_bytes += answer_bytes(answer)
+        return len(notes)
 
     def _is_totalled(self, record: Deliver, batch: Batch, planes: bytes, mark: DedupeMark) -> bool:
         """Add up its rows that are outside every block. Return whether the log can do without all of them."""

@@ -2,10 +2,13 @@
 
 A move costs a replay, and delays the shard's seals. So a shard stays where it is, unless:
 
-- its owner is dead or unable, or a majority cannot call its server. It goes to its home, the server that its
-  name picks among those that are able, or to the idlest owner if its home has no room.
-- it is away from its home, which has room. That fills a server that is new, or has come back.
+- its owner is dead or unable, or a majority cannot call its server. It goes to its default server, which its
+  name picks among those that are able, or to the idlest owner if that has no room.
+- its cluster has been given a home region, and its owner is in another.
+- it is away from its default server, which has room. That fills a server that is new, or has come back.
 - its owner has well over its share of the work. It goes to one with much less.
+
+No move takes a shard out of its home region, since its log is only there. It waits for an owner there.
 
 Work is counted in streams and measurements, and never in time taken, so being slow moves nothing. The last
 two kinds of move wait until the servers have been the same for a while, and keep away from the ends of
@@ -19,12 +22,14 @@ from collections.abc import Collection, Iterable, Mapping
 from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
+from switchback.ledger.seal import LATEST_FORMAT
 from switchback.ledger.shards import cluster_of
 from switchback.schedule.versions import History
-from switchback.server.placement.assignment import MAX_SHARDS, SPARE_SHARDS, Assignment
+from switchback.server.placement.assignment import MAX_SHARDS, Assignment
 from switchback.server.placement.formats import left_behind
 from switchback.server.placement.health import HEARTBEAT_US
 from switchback.server.placement.heartbeat import Heartbeat, Member, ShardLoad
+from switchback.server.placement.homes import Homes
 from switchback.server.placement.load import FULL_US, HANDSHAKE_US, SHARD_US
 from switchback.timing import seal_delay_us
 
@@ -66,7 +71,7 @@ class Assigner:
         self._name = name
         self._loads: dict[str, ShardLoad] = {}
         self._steady_us = 0
-        self._homing, self._relieving = True, False
+        self._sending_back, self._relieving = True, False
         """The one begins with a change of servers, and the other with an owner's excess. Each goes on until
         no move would help, so noise seldom begins it again."""
         self._starting = starting
@@ -84,6 +89,7 @@ class Assigner:
         *,
         split: Collection[str] = (),
         in_bucket: bool = False,
+        homes: Homes | None = None,
     ) -> Assignment:
         """`needed` and `split` are the shards that must have an owner even if they have no nodes."""
         live = [heartbeat for name, heartbeat in heartbeats.items() if name not in down]
@@ -98,8 +104,9 @@ class Assigner:
             default=None,
         )
         new = replace(last, assigner=self._name, time_keeper=keeper.name if keeper else "", members=members)
+        new = replace(new, homes=homes or {})
         door_lag_s = max((heartbeat.door_lag_s for heartbeat in live), default=0)
-        new = replace(new, kept_out=_kept_out(live), door_lag_s=door_lag_s)
+        new = replace(new, kept_out=_kept_out(live), door_lag_s=door_lag_s, readers=_readers(live, unfit))
         if self._is_starting(new, heartbeats[self._name], now_us):
             owners = last.owners if any(heartbeat.at_us for heartbeat in live) else {}
             return replace(
@@ -107,7 +114,7 @@ class Assigner:
             )
         able, were_able = _able_servers(new), _able_servers(last)
         if able != were_able:
-            self._steady_us, self._homing = now_us + STEADY_AFTER_US, True
+            self._steady_us, self._sending_back = now_us + STEADY_AFTER_US, True
         if not able:
             return new
 
@@ -116,23 +123,26 @@ class Assigner:
         shards = _shards(last, listed, known, needed, split)
         self._weigh(shards, known)
         new = replace(new, overflows=not shards.issuperset(needed))
+        waiting = {shard: last.owners.get(shard, "") for shard in shards if not new.default_owner(shard)}
+        shards -= waiting.keys()
         plan = _Plan(new, self._loads)
         for shard in shards:
-            # On disks an heir needs another server to store with, and the owner that cannot store is none.
-            if (owner := new.assigned_owner(shard)) and (owner.able or (len(able) < 2 and not in_bucket)):
+            # On disks a taker needs another server to store with, and the owner that cannot store is none.
+            owner = new.assigned_owner(shard)
+            if owner and new.may_own(owner, shard) and (owner.able or (len(able) < 2 and not in_bucket)):
                 plan.give(shard, owner)
         for shard in sorted(shards - plan.owners.keys(), key=lambda s: (-self._loads[s].work_us, s)):
-            plan.give(shard, plan.heir(shard))
+            plan.give(shard, plan.taker(shard))
         in_place = all(_is_claimed(listed.get(shard), owner) for shard, owner in plan.owners.items())
         calm = now_us >= self._steady_us and not sealing
-        if in_place and calm and self._homing:
-            plan.send_home()
-            self._homing = plan.has_moves
+        if in_place and calm and self._sending_back:
+            plan.send_back()
+            self._sending_back = plan.has_moves
         self._relieving |= plan.excess_us() > TOLERATED_US
         if in_place and self._relieving and not plan.has_moves and (calm or plan.excess_us() > FULL_US // 2):
             plan.relieve()
             self._relieving = plan.has_moves
-        owners = {shard: plan.owners[shard].name for shard in sorted(plan.owners)}
+        owners = dict(sorted((waiting | {s: owner.name for s, owner in plan.owners.items()}).items()))
         streams = sum(load.streams for load in self._loads.values())
         redial_us = streams * HANDSHAKE_US // len(new.servers)
         if abs(redial_us - last.redial_us) < SECOND_US // 2:  # Every process reads each new assignment.
@@ -181,10 +191,10 @@ class _Plan:
         self.owners[shard] = taker
         self._work_us[taker.name] += load.work_us
 
-    def heir(self, shard: str) -> Member:
-        home = self._assignment.default_owner(shard)
-        assert home is not None
-        return self._with_room(shard, home.server) or self._idlest()
+    def taker(self, shard: str) -> Member:
+        default = self._assignment.default_owner(shard)
+        assert default is not None
+        return self._with_room(shard, default.server) or self._idlest(shard)
 
     def excess_us(self) -> int:
         """How far the busiest owner is over its share."""
@@ -197,15 +207,15 @@ class _Plan:
             for shard in sorted(shards, key=lambda shard: (-self._loads[shard].work_us, shard))[1:]:
                 if self._work_us[giver.name] <= self._share_us:
                     break
-                taker = self._with_room(shard, giver.server) or self._idlest()
+                taker = self._with_room(shard, giver.server) or self._idlest(shard)
                 gap_us = self._work_us[giver.name] - self._work_us[taker.name]
                 if gap_us >= self._loads[shard].work_us * 3 // 2:
                     self._move(shard, taker)
 
-    def send_home(self) -> None:
+    def send_back(self) -> None:
         for shard, owner in sorted(self.owners.items()):
-            home = self._assignment.default_owner(shard)
-            if home and home.server != owner.server and (taker := self._with_room(shard, home.server)):
+            default = self._assignment.default_owner(shard) or owner
+            if default.server != owner.server and (taker := self._with_room(shard, default.server)):
                 self._move(shard, taker)
 
     def _move(self, shard: str, taker: Member) -> None:
@@ -218,8 +228,9 @@ class _Plan:
         roomy = (each for each in self._able if each.server == server and self._work_us[each.name] <= most_us)
         return next(roomy, None)
 
-    def _idlest(self) -> Member:
-        return min(self._able, key=lambda member: self._work_us[member.name])
+    def _idlest(self, shard: str) -> Member:
+        allowed = (member for member in self._able if self._assignment.may_own(member, shard))
+        return min(allowed, key=lambda member: self._work_us[member.name])
 
 
 def _members(
@@ -234,6 +245,12 @@ def _members(
             for member in heartbeat.member(), *heartbeat.owners:
                 members[member.name] = replace(member, able=False) if name in unfit else member
     return members
+
+
+def _readers(live: Iterable[Heartbeat], unfit: Collection[str]) -> tuple[str, ...]:
+    """Only those that have moved on: an earlier release deals nothing, and may judge seals otherwise."""
+    fit = (each for each in live if each.name not in unfit and each.writes_format >= LATEST_FORMAT)
+    return tuple(sorted(each.name for each in fit if each.has_time and not each.reader_fails))
 
 
 def _kept_out(live: Collection[Heartbeat]) -> tuple[int, ...] | None:
@@ -273,7 +290,7 @@ def _shards(
         return wanted
     shards = set(split)
     busy = {shard for shard in wanted if known.get(shard, _UNKNOWN).streams}
-    for some, most in (busy, MAX_SHARDS + SPARE_SHARDS), (wanted, _MOST_IDLE):
+    for some, most in (busy, MAX_SHARDS), (wanted, _MOST_IDLE):
         in_order = sorted(some - shards, key=lambda shard: (shard not in last.owners, shard))
         shards.update(in_order[: max(0, most - len(shards))])
     return shards

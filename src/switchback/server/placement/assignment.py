@@ -13,15 +13,18 @@ import msgspec
 from blake3 import blake3
 
 from switchback.ledger.shards import cluster_of, shard_for
+from switchback.segments.layout import possible_homes, region_of
+from switchback.segments.store import Peer
+from switchback.server.catalog.scope import Scope
 from switchback.server.placement.heartbeat import Member
+from switchback.server.placement.homes import Homes
 from switchback.wire.frames import decode
 from switchback.wire.messages import Hello
 
 ASSIGNMENT = "assignment"
-MAX_SHARDS = 4096
-"""Past this, no shard is opened for a cluster that only a node has named, but for the spare ones."""
-SPARE_SHARDS = 256
-"""For other credentials than one that has taken the rest. No assignment or heartbeat names more."""
+MAX_SHARDS = 5120
+"""An assignment or a heartbeat names no more. Past this, no shard is opened for a cluster that only a node
+has named."""
 
 
 class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
@@ -41,10 +44,39 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """For how long some door has hung. Nobody knows whose nodes are calling it."""
     removed: tuple[str, ...] = ()
     """The servers that were removed from the install. An old bundle may still name them."""
+    readers: tuple[str, ...] = ()
+    """The servers to whose readers experiments are dealt. An assigner of an earlier release names none."""
+    homes: Homes = {}
 
     @cached_property
     def servers(self) -> dict[str, Member]:
         return {name: member for name, member in self.members.items() if not member.worker_of}
+
+    @cached_property
+    def peers(self) -> dict[str, Peer]:
+        return {
+            name: Peer(name, each.api_url, each.live, each.zone, region_of(each.zone) in self.homes)
+            for name, each in self.servers.items()
+        }
+
+    @cached_property
+    def possible_homes(self) -> list[str]:
+        return possible_homes(server.zone for server in self.servers.values())
+
+    @cached_property
+    def homes_in_force(self) -> dict[str, Scope]:
+        """A region is no home while too many of its servers have been removed."""
+        return {home: Scope(its) for home, its in self.homes.items() if home in self.possible_homes}
+
+    def home_of(self, shard: str) -> str:
+        """Empty if its cluster has none."""
+        return next((home for home, its in self.homes_in_force.items() if its.covers(cluster_of(shard))), "")
+
+    def region_of(self, member: Member) -> str:
+        return region_of(self.members.get(member.server, member).zone)
+
+    def may_own(self, member: Member, shard: str) -> bool:
+        return not (home := self.home_of(shard)) or home == self.region_of(member)
 
     def shards_of(self, cluster: str) -> list[str]:
         return self._by_cluster.get(cluster) or [cluster]
@@ -67,17 +99,22 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         return self.assigned_owner(shard) or self.default_owner(shard)
 
     def default_owner(self, shard: str) -> Member | None:
-        """The first owner of the server that is the shard's home, for as long as the same servers are
-        able."""
-        return self._first_able[_highest(shard, tuple(self._first_able))] if self._first_able else None
+        """The first owner of the server that the shard's name picks, among those that may and can own it."""
+        able = self._first_able.get(self.home_of(shard))
+        return able[_highest(shard, tuple(able))] if able else None
+
+    def reader_of(self, experiment: str) -> Member | None:
+        """The server that keeps the experiment's panel. With None, each server analyzes for itself."""
+        return self.servers.get(_highest(experiment, self.readers)) if self.readers else None
 
     @cached_property
-    def _first_able(self) -> dict[str, Member]:
-        """By server."""
-        first: dict[str, Member] = {}
+    def _first_able(self) -> dict[str, dict[str, Member]]:
+        """By region, with all of them under "", and then by server."""
+        first: dict[str, dict[str, Member]] = {}
         for member in self.members.values():
             if member.worker_of and member.able:
-                first.setdefault(member.worker_of, member)
+                for region in "", self.region_of(member):
+                    first.setdefault(region, {}).setdefault(member.worker_of, member)
         return first
 
     @cached_property

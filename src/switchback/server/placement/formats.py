@@ -3,6 +3,7 @@
 An owner of this release moves each of its shards to that format, which an earlier release cannot read. So an
 upgraded server takes no shard while a server of an earlier release can work. It still takes nodes and copies,
 but claims no seniority, so the harm watch and retention stay with the release of the owners.
+Nor is any experiment dealt to its reader, or stored with anything that the earlier release cannot load.
 It never moves on alone, since no other could then take over.
 Once one has moved on, all upgraded servers follow, one of them assigns, and no earlier release gets a shard.
 """
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.ledger.seal import LATEST_FORMAT
+from switchback.schedule.experiment import Experiment
 from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.heartbeat import Heartbeat
 
@@ -24,10 +26,19 @@ def have_moved_on(heartbeats: Iterable[Heartbeat]) -> bool:
     return any(heartbeat.writes_format >= LATEST_FORMAT for heartbeat in heartbeats)
 
 
-def holding_back(heartbeats: Collection[Heartbeat]) -> list[str]:
-    """The servers of an earlier release, while the shards are still theirs. They must be able to read all."""
-    earlier = sorted(each.name for each in heartbeats if each.reads_format < LATEST_FORMAT)
+def holding_back(heartbeats: Collection[Heartbeat], format: int = LATEST_FORMAT) -> list[str]:
+    """The servers from before `format`, while the shards are still theirs. They must be able to read all."""
+    earlier = sorted(each.name for each in heartbeats if each.reads_format < format)
     return [] if have_moved_on(heartbeats) else earlier
+
+
+def formats_needed(experiment: Experiment) -> dict[str, int]:
+    """By field of its file, the first format whose servers can load it. Others would grant nothing."""
+    metrics = experiment.metrics.items()
+    needed = {f"metrics.{name}.counter": 5 for name, each in metrics if each.counter}
+    needed |= {f"metrics.{name}.gauge": 7 for name, each in metrics if each.gauge and each.ratio}
+    new = {"arms": experiment.candidates, "may_evict": experiment.may_evict, "metrics": experiment.unguarded}
+    return needed | {field: 7 for field, is_used in new.items() if is_used}
 
 
 def left_behind(heartbeats: Collection[Heartbeat]) -> set[str]:

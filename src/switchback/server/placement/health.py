@@ -7,11 +7,13 @@ busy. While the metadata store is slow, every heartbeat is given longer.
 
 A heartbeat that stands still proves nothing while etcd chooses a leader, since none can move then. So it
 counts only if the server does not answer calls either, or for as long as our own heartbeats got through.
-Heartbeats are dated, so the first look after an election can already find a silent server dead.
+Heartbeats are dated, so the first look after an election can already find a silent server dead. If its
+machine says that no process listens, and others answer, the heartbeat need only be overdue.
 """
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
@@ -31,6 +33,10 @@ _ELECTIONS_US = 5 * SECOND_US
 """The limit instead while other servers answer. A slow election must not send every node away."""
 _MISSES_OF_THE_LOST = 2
 _SLOW_HEARTBEAT_US = HEARTBEAT_US // 2
+_SLACK_LASTS_US = 15 * SECOND_US
+"""For a server that answers calls. The store may turn quick for it later than for us."""
+_PROMPT_US = HEARTBEAT_US // 25
+"""Only a worker that has owed an answer for longer is looked up in the kernel."""
 HUNG_AFTER_US = 15 * SECOND_US
 """A worker that has not answered its server for this long is killed."""
 
@@ -72,7 +78,11 @@ class Contact(msgspec.Struct):
     @property
     def slack_us(self) -> int:
         """How much later than usual a heartbeat may then be."""
-        return 6 * max(0, self.slow_us - _SLOW_HEARTBEAT_US)
+        return _slack_us(self.slow_us)
+
+
+def _slack_us(slow_us: int) -> int:
+    return 6 * max(0, slow_us - _SLOW_HEARTBEAT_US)
 
 
 @dataclass
@@ -80,7 +90,7 @@ class _Sighting:
     heartbeat: Heartbeat
     revision: int
     first_us: int
-    """When the look that first saw this revision began."""
+    """When this revision was first seen. It may have been written only just before."""
     age_us: int = 0
     """By its date, at our last look."""
 
@@ -96,9 +106,12 @@ class HealthMonitor:
         self._in_touch_since_us: float = math.inf
         self._missed_us: dict[str, int] = {}
         """By server: when it was first found not to answer."""
+        self._refusing: set[str] = set()
         self._failing_since_us: float = math.inf
         self._stored_us: float = -math.inf
         self._slow_heartbeats = SlowCalls()
+        self._slacks = deque[tuple[int, int]]()
+        """Of the last heartbeats, each with its time."""
         self._failed_probes = 0
         self.lapses = 0
         """For a worker: it grows while the process is paused, cut off or unable to store."""
@@ -142,8 +155,10 @@ class HealthMonitor:
         silent = name in self.unanswering()
         if seen:
             watched_us = (self.contact.heartbeat_us or 0) - max(seen.first_us, self._in_touch_since_us)
-            still_us = max(watched_us, seen.age_us if silent else 0) - self.contact.slack_us
-            if seen.heartbeat.stopped or still_us >= DOWN_AFTER_US:
+            slack_us = self.contact.slack_us if silent else max((us for _, us in self._slacks), default=0)
+            still_us = max(watched_us, seen.age_us if silent else 0) - slack_us
+            has_ended = name in self._refusing and self._reaches_peers()
+            if seen.heartbeat.stopped or still_us >= (OVERDUE_US if has_ended else DOWN_AFTER_US):
                 return Health.DOWN
             if still_us >= OVERDUE_US:
                 return Health.DOUBTED
@@ -153,9 +168,10 @@ class HealthMonitor:
 
     def of_worker(self, asked_us: int | None, is_paused: Callable[[], bool]) -> Health:
         """Given when its server sent the oldest briefing that it has not answered."""
-        if asked_us is None or not is_paused():
+        owed_us = 0 if asked_us is None else self._clock.monotonic_us() - asked_us
+        if owed_us < _PROMPT_US or not is_paused():
             return Health.UP
-        return Health.DOUBTED if self._clock.monotonic_us() - asked_us < OVERDUE_US else Health.DOWN
+        return Health.DOUBTED if owed_us < OVERDUE_US else Health.DOWN
 
     def silent_us(self) -> float:
         sent_us = self.contact.heartbeat_us
@@ -189,6 +205,9 @@ class HealthMonitor:
             self._slow_heartbeats = SlowCalls()
         self.contact.slow_us = int(self._slow_heartbeats.usual_s(now_us / SECOND_US) * SECOND_US)
         self.contact.heartbeat_us, self.contact.heartbeat_failed = sent_us, False
+        self._slacks.append((now_us, self.contact.slack_us))
+        while self._slacks[0][0] < now_us - _SLACK_LASTS_US:
+            self._slacks.popleft()
 
     def saw(self, heartbeats: dict[str, tuple[Heartbeat, int]], fleet_us: int | None) -> None:
         """With their revisions, in a look that began at that fleet time."""
@@ -196,7 +215,7 @@ class HealthMonitor:
         for name, (heartbeat, revision) in heartbeats.items():
             seen = before.get(name)
             if seen is None or seen.revision != revision:
-                seen = _Sighting(heartbeat, revision, self.contact.heartbeat_us or 0)
+                seen = _Sighting(heartbeat, revision, self._clock.monotonic_us())
             seen.age_us = fleet_us - heartbeat.at_us if fleet_us and heartbeat.at_us else 0
             self._sightings[name] = seen
         self._find_apart()
@@ -207,6 +226,7 @@ class HealthMonitor:
         if answered:
             contact.answered_us = self._clock.monotonic_us()
             self._missed_us.pop(name, None)
+            self._refusing.discard(name)
         else:
             self._missed_us.setdefault(name, self._clock.monotonic_us())
         self._find_apart()
@@ -214,6 +234,9 @@ class HealthMonitor:
         contact.given_up_by = contact.given_up_by | {name} if gave_up else contact.given_up_by - {name}
         if before != (self.unanswering(), self._reaches_peers()):
             self.changed.set()
+
+    def refused_by(self, name: str) -> None:
+        self._refusing.add(name)
 
     def forget_all_but(self, servers: set[str]) -> None:
         self.contact.misses = {name: count for name, count in self.contact.misses.items() if name in servers}

@@ -22,20 +22,16 @@ from switchback.ledger.seal import LATEST_FORMAT
 from switchback.ledger.shards import cluster_of
 from switchback.log.chain import SPLITS
 from switchback.metadata.store import REMOVED, Outcome, WatchedStore
+from switchback.periods import until_next_s
 from switchback.server.catalog.catalog import Catalog, CatalogRead
 from switchback.server.catalog.restore_state import CATALOG
 from switchback.server.fleet_time import SET_BACK, TIME_KEYS, FleetTime
 from switchback.server.placement.assigner import Assigner, is_sealing
-from switchback.server.placement.assignment import (
-    ASSIGNMENT,
-    MAX_SHARDS,
-    SPARE_SHARDS,
-    Assignment,
-    decode_assignment,
-)
+from switchback.server.placement.assignment import ASSIGNMENT, MAX_SHARDS, Assignment, decode_assignment
 from switchback.server.placement.formats import FormatGate
 from switchback.server.placement.health import HEARTBEAT_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import SERVERS, Heartbeat, decode_heartbeat
+from switchback.server.placement.homes import HOMES, homes_in
 from switchback.server.placement.membership import Membership
 from switchback.server.placement.workers import Workers
 
@@ -44,6 +40,7 @@ ASSIGNED = SIGNALS + "assigned"
 """Written with the assignment, which is too large to read every second."""
 NOTICE = SIGNALS + "notice"
 """Written with a heartbeat that the assigner should read at once."""
+_FOR_ASSIGNING = SERVERS, SPLITS, HOMES
 _UNEASY_US = HEARTBEAT_US // 5
 """Between heartbeats, while a verdict on somebody's health is near."""
 _LEAST_GAP_US = HEARTBEAT_US // 20
@@ -97,10 +94,10 @@ class HeartbeatLoop:
                 if self._health.contact.slow_us:  # Commits and reads need their turns at a slow store.
                     took_us = self._clock.monotonic_us() - began_us
                     await asyncio.sleep(min(took_us, self._health.contact.slow_us) / SECOND_US)
+                until_beat_s = until_next_s(HEARTBEAT_US / SECOND_US, self._membership.phase_s)
+                left_s = self._left_s(began_us, _UNEASY_US if uneasy else HEARTBEAT_US + _LEAST_GAP_US)
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(
-                        self._left_s(began_us, _UNEASY_US if uneasy else HEARTBEAT_US)
-                    ):
+                    async with asyncio.timeout(min(until_beat_s, left_s)):
                         await self._news.wait()
                 await asyncio.sleep(self._left_s(began_us, _LEAST_GAP_US))
 
@@ -183,8 +180,12 @@ class HeartbeatLoop:
             put[NOTICE] = b""
         leads = self._assignment.assigner == self._membership.name
         watched = sorted({self._assignment.assigner, *self._health.unanswering()} - {""})
-        reads_all = leads or not self._gate.is_open
-        keys = [SERVERS, SPLITS] if reads_all else [SERVERS + name for name in watched]
+        # In a failover, each further read would cost a trip between regions, or two.
+        lost = self._health.unanswering() - self._health.contact.apart
+        reads_all = leads or not self._gate.is_open or self._assignment.assigner in lost
+        keys = [*_FOR_ASSIGNING] if reads_all else [SERVERS + name for name in watched]
+        if any(server.live and name in lost for name, server in self._assignment.servers.items()):
+            keys.append(ASSIGNMENT)
         sent_us, asked = self._clock.monotonic_us(), self._time.now()
         asked_us = asked and asked.low_us
         outcome = await self._meta.transact(put=put, read=[CATALOG, ASSIGNED, REMOVED, *TIME_KEYS, *keys])
@@ -194,7 +195,7 @@ class HeartbeatLoop:
         catalog = CatalogRead(outcome.revision_of(CATALOG), outcome.revision, asked_us)
 
         if outcome.revision_of(ASSIGNED) != self._assigned_revision:
-            self._take(await self._meta.transact(read=[ASSIGNMENT]))
+            self._take(outcome if ASSIGNMENT in keys else await self._meta.transact(read=[ASSIGNMENT]))
         self._health.heartbeat_written(sent_us)  # Only now: it vouches for the assignment too.
         self._see(outcome, asked_us)
         if not self._gate.is_open:
@@ -203,8 +204,8 @@ class HeartbeatLoop:
                 self._news.set()
         if self._assignment.assigner != self._membership.name:
             self._assigner = None
-        if not leads and self._should_assign():
-            outcome = await self._meta.transact(read=[SERVERS, REMOVED, SPLITS])
+        if not reads_all and self._should_assign():
+            outcome = await self._meta.transact(read=[REMOVED, *_FOR_ASSIGNING])
             self._see(outcome, asked_us)
         if self._should_assign():
             await self._assign(outcome)
@@ -236,7 +237,7 @@ class HeartbeatLoop:
             since_revision=self._since_revision if self._gate.is_open else 0,
             has_time=now is not None and self._since_revision > 0,
             able=any(owner.able for owner in owners),
-            loads=dict(islice(loads.items(), MAX_SHARDS + SPARE_SHARDS)),
+            loads=dict(islice(loads.items(), MAX_SHARDS)),
             at_us=now and now.middle_us,
             bookmark=self._time.bookmark(),
             owners=owners if self._gate.is_open else (),
@@ -286,6 +287,7 @@ class HeartbeatLoop:
             sealing,
             split={*splits, *map(cluster_of, splits)},
             in_bucket=self._health.contact.bucket_works is not None,
+            homes=homes_in(outcome),
         )
         new = msgspec.structs.replace(new, removed=_removed_in(outcome))
         if new != last:

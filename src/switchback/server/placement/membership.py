@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Sequence
+from zlib import crc32
 
 from switchback.segments.store import Peer
 from switchback.server.placement.assignment import Assignment
@@ -17,6 +18,8 @@ class Membership:
         self.identity = identity
         self.name = identity.name
         self.assignment = Assignment()
+        self.phase_s = crc32(identity.server.encode()) % 1000 / 1000
+        """When in each second its server makes its heartbeat and its calls."""
 
     @property
     def members(self) -> dict[str, Member]:
@@ -30,7 +33,10 @@ class Membership:
         return [member for member in self.members.values() if member.live]
 
     def peers(self) -> list[Peer]:
-        return [Peer(name, server.api_url, server.live, server.zone) for name, server in self.servers.items()]
+        return list(self.assignment.peers.values())
+
+    def peer(self, name: str) -> Peer | None:
+        return self.assignment.peers.get(name)
 
     def storing_peers(self) -> list[Peer]:
         """A new install has zones before it has heard from their servers. The seats stand in for those."""

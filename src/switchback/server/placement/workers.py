@@ -33,6 +33,8 @@ _RESTART_AFTER_S = 0.5
 STEADY_AFTER_US = 10 * SECOND_US
 FAILING_AFTER_US = 30 * SECOND_US
 """With no worker that has run for `STEADY_AFTER_US`. One restart takes less."""
+SPARE_BRIEFED_EVERY_US = 10 * SECOND_US
+"""An owner with no shard needs no news of heartbeats. It still must look at its clock: see `time_gaps`."""
 _LONGEST_STEP_US = 64 * HUNG_AFTER_US
 _FORGIVEN_AFTER_US = 600 * SECOND_US
 
@@ -77,6 +79,8 @@ class _Running:
     """When the oldest briefing that it has not answered was sent."""
     owes_halt: bool = False
     """Whether those briefings had a new halt."""
+    last_beat: tuple[int, object] = 0, None
+    """When it was last briefed after a heartbeat, and the gist of that."""
 
 
 def owner_name(server: str, number: int) -> str:
@@ -150,8 +154,14 @@ class Workers:
         return [self._health_of(each) for each in self._running.values() if each.report]
 
     def brief(self, briefing: Briefing, only: Role | None = None) -> None:
+        now_us, gist = self._clock.monotonic_us(), _gist(briefing)
         for slot, each in self._running.items():
             if each.report and not each.patience.expired() and only in (None, slot.role):
+                if gist:
+                    told_us, told = each.last_beat
+                    if self._is_spare(slot) and told == gist and now_us - told_us < SPARE_BRIEFED_EVERY_US:
+                        continue
+                    each.last_beat = now_us, gist
                 each.worker.send(_news_in(briefing, each.told))
                 each.owes_halt |= slot.role == "door" and bool(
                     _halted(briefing) - _halted(each.told or briefing)
@@ -178,6 +188,20 @@ class Workers:
         async with asyncio.TaskGroup() as tasks:
             for slot in self.slots:
                 tasks.create_task(self._keep_running(slot))
+
+    def _is_spare(self, slot: Slot) -> bool:
+        """No node is sent to it before an assignment names it: others go to the server's first able owner."""
+        each, first = self._running[slot], self._running.get(Slot("owner", 1))
+        return bool(
+            slot.role == "owner"
+            and first is not each
+            and first
+            and first.report
+            and first.report.ready
+            and each.report
+            and each.report.ready
+            and not (each.report.shards or each.report.wants_briefing)
+        )
 
     def _health_of(self, each: _Running) -> Health:
         return self._health.of_worker(each.asked_us, each.worker.is_paused)
@@ -227,6 +251,10 @@ class Workers:
             self._running.pop(slot, None)
             self.changed.set()
             await worker.end()
+
+
+def _gist(briefing: Briefing) -> object:
+    return briefing.catalog and (briefing.catalog.catalog_revision, briefing.assignment, briefing.halts)
 
 
 def _halted(briefing: Briefing) -> set[str]:

@@ -94,7 +94,7 @@ def _unread(
 ) -> Iterator[Concern]:
     rules = {rule.metric: rule for rule in experiment.series_rules}
     companions = {name for rule in rules.values() for name in rule.companions}
-    for metric in experiment.recorded_metrics:
+    for metric in experiment.expected_metrics:
         blind = {
             cluster: some
             for cluster, some in by_cluster.items()

@@ -7,9 +7,9 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from switchback.analysis.absences import absences_of
-from switchback.analysis.halting.verdicts import as_scheduled
-from switchback.analysis.table import ran_its_arm
+from switchback.analysis.inputs.absences import absences_of
+from switchback.analysis.inputs.table import ran_its_arm
+from switchback.analysis.verdicts.suspicion import as_scheduled
 from switchback.api.blocks import (
     BlockPage,
     Counts,
@@ -28,15 +28,20 @@ from switchback.api.blocks import (
     Story,
     Totals,
     Unconfirmed,
+    VanishedSeries,
 )
 from switchback.ledger.histogram import bucket_bounds
 from switchback.ledger.seal import MetricSummary, Missing, Seal
 from switchback.ledger.shards import shard_name
 from switchback.schedule.plan import KEPT, OTHER_VALUES, label_key
+from switchback.schedule.versions import History
 from switchback.server.results.reader import Reader, read_ahead
 from switchback.server.results.summaries import Line
+from switchback.wire.limits import MAX_CANDIDATES
+from switchback.wire.stamp import Arm
 
 PAGE_BLOCKS = 1000
+_NUMBERS = {Arm(number).label: number for number in range(MAX_CANDIDATES + 1)}
 
 
 async def block_page(
@@ -100,6 +105,18 @@ def summarize(seal: Seal, late: int) -> SealedBlock:
     return _shown(Line.of(seal), seal.missing, late)
 
 
+def with_names(block: SealedBlock, history: History) -> SealedBlock:
+    """A seal knows a candidate only by its number."""
+    if not history.experiment.candidates:
+        return block
+    earlier = history.version_at(block.block - 1).number
+    outlasting = block.outlasting and {
+        history.arm_name(earlier, _NUMBERS[label]): count for label, count in block.outlasting.items()
+    }
+    arm = history.arm_name(block.version, _NUMBERS[block.arm])
+    return msgspec.structs.replace(block, arm=arm, outlasting=outlasting)
+
+
 def _shown(line: Line, missing: Iterable[Missing], late: int) -> SealedBlock:
     seal, plan = line.seal, line.seal.plan
     deaths, requests, outlasting = seal.deaths, seal.requests, seal.outlasting
@@ -119,6 +136,7 @@ def _shown(line: Line, missing: Iterable[Missing], late: int) -> SealedBlock:
         roster_size=line.roster_size,
         late=late,
         gone=seal.gone_count,
+        vanished=seal.vanished.count if seal.vanished else 0,
         deaths=DeathCount(deaths.count, deaths.unwatched) if deaths else None,
         requests=RequestCounts(requests.begun, requests.recorded, requests.unrecorded) if requests else None,
         outlasting=None if outlasting is None else {each.arm.label: each.count for each in outlasting},
@@ -142,6 +160,12 @@ def detail(seal: Seal) -> SealDetail:
         unlisted=seal.unlisted,
         unlisted_gone=seal.unlisted_gone,
         died=[Died(*msgspec.structs.astuple(each)) for each in (seal.deaths.listed if seal.deaths else ())],
+        clients=list(seal.clients.listed) if seal.clients else [],
+        unlisted_clients=seal.clients.count - len(seal.clients.listed) if seal.clients else 0,
+        vanishings=[
+            VanishedSeries(*msgspec.structs.astuple(each))
+            for each in (seal.vanished.listed if seal.vanished else ())
+        ],
         causes=[Explained(*msgspec.structs.astuple(each)) for each in seal.causes],
         by_label=[
             LabelDetail(

@@ -23,7 +23,7 @@ ANSWER_TIMEOUT_S = 7.0
 _POLL_S = 0.05
 _RECENT_MINUTES = 5
 _NO_AGENT = "It has no agent. Start one, or retire it."
-_NO_ANSWER = "Its agent gave no answer. It may be busy, or of a release before 0.3.0."
+_NO_ANSWER = "Its agent gave no answer. It may be busy."
 
 
 async def check_shard(shard: OwnedShard, question: CacheQuestion) -> ClusterCheck:
@@ -68,7 +68,11 @@ def _findings(shard: OwnedShard, question: CacheQuestion) -> list[CacheFinding]:
     for name, cache in sorted(shard.state.targets.known.items()):
         answer = cache.state and cache.state.answer
         if answer and answer.question == question.id:
-            found.append(CacheFinding(name, answer.settings, answer.problem, answer.tried_treatment))
+            found.append(
+                CacheFinding(
+                    name, answer.settings, answer.problem, answer.tried_treatment, answer.converges_us
+                )
+            )
         elif cache.retired_us is None:
             found.append(CacheFinding(name, (), _NO_ANSWER if name in agents else _NO_AGENT))
     return found

@@ -32,7 +32,7 @@ def of_denials(denials: Sequence[Denial], catalog: Catalog) -> Iterator[Concern]
         text = (
             f"The token of {listed({each.node for each in alike})} in {listed(clusters)} is denied: "
             f"{credential.name} {why}. Put a good token in the client.toml there. A node reads that file "
-            "again when it is denied, though one of release 0.3 needs a restart. Do not mark these nodes: "
+            "again when it is denied. Do not mark these nodes: "
             "their measurements are spooled, and would then be late."
         )
         held_up = [

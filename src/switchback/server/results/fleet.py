@@ -5,13 +5,15 @@ measurements that were taken between arms, and that count over the request rate 
 """
 
 import asyncio
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby, pairwise
 from operator import attrgetter
+from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
-from switchback.analysis.table import MAX_EXCLUDED_SHARE
+from switchback.analysis.inputs.table import MAX_EXCLUDED_SHARE
 from switchback.api.blocks import Node, WaitingBlock
 from switchback.api.status import Concern, ServerStatus, Status
 from switchback.ledger.seal import CACHE_UNCONFIRMED, Seal
@@ -52,6 +54,9 @@ class UnconfirmedBlock(msgspec.Struct, frozen=True):
     """Of the measurements in the kept window."""
     reasons: list[str]
     caches: list[str]
+
+
+_Row = TypeVar("_Row", Flip, UnconfirmedBlock)
 
 
 class FleetView(msgspec.Struct, frozen=True, kw_only=True):
@@ -109,8 +114,22 @@ def fleet_view(
     )
 
 
-def exclusions(runs: Sequence[Sequence[Seal]]) -> Iterator[Concern]:
-    for each in _unconfirmed_in(runs):
+def arm_at(history: History, cluster: str, block: int) -> str:
+    version = history.version_at(block)
+    return history.arm_name(version.number, version.experiment.assignment()(cluster, block, 1)[0])
+
+
+def named(rows: list[_Row], histories: Iterable[History]) -> list[_Row]:
+    """A seal knows a candidate only by its number."""
+    several = {each.name: each for each in histories if each.experiment.candidates}
+    return [
+        replace(row, arm=arm_at(its, row.cluster, row.block)) if (its := several.get(row.experiment)) else row
+        for row in rows
+    ]
+
+
+def exclusions(runs: Sequence[Sequence[Seal]], histories: Iterable[History] = ()) -> Iterator[Concern]:
+    for each in named(_unconfirmed_in(runs), histories):
         if each.share > MAX_EXCLUDED_SHARE:
             text = (
                 f"{each.cluster} lost {each.arm} block {each.block:,} of {each.experiment}: {each.share:.0%} "

@@ -110,6 +110,8 @@ class Follower:
         self.summaries = SummaryStore(meta, store)
         self._followed: _Followed | None = None
         self._looks = 0
+        self.restarts = 0
+        """How often a log has turned out not to be the one that it had followed."""
         self._looking = asyncio.Lock()
         self._next_look: asyncio.Future[_Look] | None = None
         self._publishing = asyncio.Lock()
@@ -181,6 +183,7 @@ class Follower:
                 errors = await self._follow_all(look, list(filter(wanted, {*followed.cursors, *look.heads})))
             except _OtherHistoryError as error:
                 log.warning("The log of %s is not the one that was followed. Starting again.", error)
+                self.restarts += 1
                 had_news = followed.cursors.get(str(error)) != followed.directory.cursors.get(str(error))
                 if self._followed is followed:
                     self._followed = None if had_news else _Followed(followed.revision, Directory(), {})

@@ -4,7 +4,20 @@ import asyncio
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
+from switchback.errors import UnavailableError
+
 T = TypeVar("T")
+
+CATCHING_UP = "Switchback-Catching-Up"
+"""A header, since a body may be compressed or absent. It tells a server not to begin the same work."""
+
+
+class CatchingUpError(UnavailableError):
+    """The work was not done in time, and goes on."""
+
+
+def headers_of(error: Exception) -> dict[str, str]:
+    return {CATCHING_UP: "1"} if isinstance(error, CatchingUpError) else {}
 
 
 def outliving(work: Coroutine[Any, Any, T]) -> "asyncio.Future[T]":

@@ -104,7 +104,14 @@ class LocalShards:
         return await mark_in(self._shard(name), request, by)
 
     async def check(self, name: str, request: CheckRequest) -> ClusterCheck:
-        question = CacheQuestion(secrets.token_hex(8), request.control, request.treatment, request.rules)
+        question = CacheQuestion(
+            secrets.token_hex(8),
+            request.control,
+            request.treatment,
+            request.rules,
+            request.candidates,
+            may_evict=request.may_evict,
+        )
         return await check_shard(self._shard(name), question)
 
     async def report(self) -> SelfReport:

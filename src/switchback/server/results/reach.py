@@ -118,7 +118,7 @@ def reach_of(shard: OwnedShard, halts: Iterable[History] = ()) -> Reach:
     waiting = partial(_waiting_receipts, shard)
     unconfirmed, troubles = (
         list(_unconfirmed(state, shard.senders.by_stream, waiting)),
-        list(_callback_troubles(state, shard.senders.by_stream)),
+        [*_callback_troubles(state, shard.senders.by_stream), *_overwritten(state)],
     )
     return Reach(
         *(state.cluster, owing, [], 0, [], unconfirmed, troubles),
@@ -243,6 +243,13 @@ def _unconfirmed(
         named[each.experiment] += 1
         if named[each.experiment] <= MAX_UNCONFIRMED:
             yield each
+
+
+def _overwritten(state: State) -> Iterator[str]:
+    running = {(each.experiment, each.version) for each in state.open_plans() if each.end_us > state.at_us}
+    for name, target in state.targets.known.items():
+        if target.state and target.state.overwritten and not running.isdisjoint(target.state.driven):
+            yield f"{name}, in the cluster {state.cluster}, was overwritten. {target.state.overwritten}"
 
 
 def _callback_troubles(state: State, connected: Collection[str]) -> Iterator[str]:

@@ -4,6 +4,7 @@ What is fetched stays in memory, within a budget. Nothing is kept on the server'
 """
 
 import asyncio
+import contextlib
 import random
 import sys
 from collections import deque
@@ -11,12 +12,13 @@ from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import Any, NamedTuple, TypeVar, TypeVarTuple
+from typing import Any, NamedTuple, TypeVar, TypeVarTuple, cast
 
 import msgspec
 
-from switchback.analysis.panel import Panel
-from switchback.analysis.panel_parts import PanelPart
+from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.panel_parts import PanelPart
+from switchback.analysis.results import results, sealed_everywhere
 from switchback.ledger.seal import LateNote, Seal
 from switchback.log.chain import Head
 from switchback.log.parts import get_whole
@@ -29,14 +31,16 @@ from switchback.server.results.outliving import outliving
 from switchback.server.results.room import require_room
 from switchback.server.results.summaries import Chunk, Index, Line, Lines, load, unpack
 from switchback.server.results.tail import Recent
+from switchback.service.processes import free_memory_bytes
 
 T = TypeVar("T")
 U = TypeVar("U")
 More = TypeVarTuple("More")
 
 MAX_EXPERIMENTS = 32
+"""Beside those that are recent."""
 MAX_PANELS_BYTES = 256 << 20
-"""Beside the one in use, which stays whatever its size."""
+"""For panels that are not dealt to this reader, beside the one in use, which stays whatever its size."""
 MAX_LINES_BYTES = 320 << 20
 SMALL_SERIES = 600_000
 """The most of a small analysis: its seals times their metrics, each of which counts `_METRIC_SERIES` more."""
@@ -140,7 +144,15 @@ class Seals:
 
 
 class Reader:
-    def __init__(self, meta: MetaStore, store: SegmentStore) -> None:
+    def __init__(
+        self,
+        meta: MetaStore,
+        store: SegmentStore,
+        is_recent: Callable[[str], bool] = lambda _: False,
+        is_dealt: Callable[[str], bool] = lambda _: False,
+    ) -> None:
+        """It keeps the panel of each recent experiment that is dealt to it, and adds only new seals."""
+        self._is_recent, self._is_dealt = is_recent, is_dealt
         self.store = store
         self.follower = Follower(meta, store)
         self.summaries = self.follower.summaries
@@ -172,6 +184,14 @@ class Reader:
             return known
         return await outliving(self._analyze(history, analysis, more, seals, keep))
 
+    async def remembered(self, history: History, find: Callable[[History], Awaitable[T]]) -> T:
+        """What `find` makes of the seals. It is asked again only once they or the history have changed."""
+        seals = await self.seals(history.name, history.clusters())
+        if (found := self._known_answer(history, cast(Callable[..., T], find), (), seals)) is None:
+            found = await find(history)
+            self._cache_of(history.name).answers[find] = self._input_of(find, history, (), seals), found
+        return found
+
     async def lines_at(self, refs: list[Ref]) -> AsyncIterator[Lines]:
         """In no order."""
         known = [self._lines.get(ref) for ref in refs]
@@ -192,9 +212,11 @@ class Reader:
         return lines
 
     def _cache_of(self, experiment: str) -> _Cached:
+        if experiment not in self._cached:
+            old = [name for name in self._cached if not self._is_recent(name)]
+            for name in old[: max(len(old) + 1 - MAX_EXPERIMENTS, 0)]:
+                del self._cached[name]
         cached = self._cached[experiment] = self._cached.pop(experiment, _Cached())
-        if len(self._cached) > MAX_EXPERIMENTS:
-            del self._cached[next(iter(self._cached))]
         return cached
 
     async def _load_stored(self, index: Index, before: _Stored) -> _Stored:
@@ -217,7 +239,19 @@ class Reader:
         self, history: History, analysis: Callable[..., T], more: tuple[object, ...], seals: Seals
     ) -> T | None:
         known = self._cache_of(history.name).answers.get(analysis)
-        return known[1] if known and known[0] == _input_of(history, more, seals) else None
+        return known[1] if known and known[0] == self._input_of(analysis, history, more, seals) else None
+
+    def _input_of(self, analysis: object, history: History, more: tuple[object, ...], seals: Seals) -> object:
+        """Results rest only on the pairs that are sealed everywhere, so most new seals do not outdate them.
+
+        Another log may have as many pairs, but its summaries begin with another chunk.
+        """
+        recent = seals.recent
+        if analysis is not results or not seals.chunks:
+            return history, more, recent.index, recent.lines, recent.notes
+        end = sealed_everywhere(history, lambda cluster, _: seals.sealed_until(cluster))
+        told = msgspec.structs.replace(history.public(), horizon=history.blocks)
+        return told, more, end, seals.late, seals.chunks[0], self.follower.restarts
 
     async def _analyze(
         self,
@@ -232,7 +266,10 @@ class Reader:
         small = (count + _METRIC_SERIES) * len(history.experiment.metrics) <= SMALL_SERIES
         lane = self._small if small else self._large
         waits = cached.turn.locked() or lane.turns.locked()
-        async with cached.turn, lane.turns:
+        async with cached.turn, contextlib.AsyncExitStack() as turns:
+            if (known := self._known_answer(history, analysis, more, seals)) is not None:
+                return known  # It waited for just this answer, and need not wait for other experiments'.
+            await turns.enter_async_context(lane.turns)
             if waits:
                 seals = await self.seals(history.name, clusters, asked=True)
             if (known := self._known_answer(history, analysis, more, seals)) is not None:
@@ -252,7 +289,7 @@ class Reader:
 
             answer = await lane.run(with_recent)
             if keep:
-                cached.answers[analysis] = _input_of(history, more, seals), answer
+                cached.answers[analysis] = self._input_of(analysis, history, more, seals), answer
             return answer
 
     async def _panel(self, history: History, cached: _Cached, seals: Seals, lane: _Lane) -> Panel:
@@ -274,11 +311,14 @@ class Reader:
         return panel
 
     def _make_room(self, in_use: _Cached) -> None:
-        size_bytes = 0
-        for cached in reversed(self._cached.values()):
+        """Dealt panels may take half of the memory that would be free without any."""
+        held_bytes = sum(each.panel.size_bytes for each in self._cached.values() if each.panel)
+        room_bytes = {True: (free_memory_bytes() + held_bytes) / 2, False: MAX_PANELS_BYTES}
+        for name, cached in reversed(self._cached.items()):
             if cached.panel and cached is not in_use:
-                size_bytes += cached.panel.size_bytes
-                if size_bytes > MAX_PANELS_BYTES:
+                is_own = self._is_recent(name) and self._is_dealt(name)
+                room_bytes[is_own] -= cached.panel.size_bytes
+                if room_bytes[is_own] < 0:
                     cached.panel = None
 
 
@@ -294,10 +334,6 @@ async def read_ahead(read: Callable[[T], Awaitable[U]], items: Iterable[T]) -> A
         for each in reads:
             if not each.cancel() and not each.cancelled():
                 each.exception()
-
-
-def _input_of(history: History, more: tuple[object, ...], seals: Seals) -> object:
-    return history, more, seals.recent.index, seals.recent.lines, seals.recent.notes
 
 
 def _with_notes(late: Late, notes: list[LateNote]) -> Late:

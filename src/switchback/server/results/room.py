@@ -1,6 +1,6 @@
 """Whether an analysis fits in memory. One that does not would kill the reader, and its watch for harm."""
 
-from switchback.analysis.panel import Panel
+from switchback.analysis.inputs.panel import Panel
 from switchback.errors import UnavailableError
 from switchback.schedule.versions import History
 from switchback.service.processes import free_memory_bytes

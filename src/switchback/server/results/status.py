@@ -11,13 +11,13 @@ from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.placement.assignment import MAX_SHARDS
 from switchback.server.results import nodes
 from switchback.server.results.blindness import of_blindness
 from switchback.server.results.by_cluster import roster_summaries, waiting_blocks
 from switchback.server.results.denials import lasting, of_denials
 from switchback.server.results.halted import of_ends, of_halts, of_lost_experiments
 from switchback.server.results.owners import SelfReport, served_clusters
+from switchback.server.results.rollback import of_rollback
 from switchback.wire.vouch import Trouble
 from switchback.wording import concerns, states
 from switchback.wording.disk import MAKE_ROOM, outlook
@@ -54,6 +54,7 @@ def status_of(
     problems = [*_problems(catalog, reports, served), *(c for c in of_caches if c.urgent)]
     problems[:0] = *of_halts(catalog, reports), *of_ends(catalog, reports)
     problems += of_lost_experiments(catalog, reports)
+    problems += of_rollback(catalog)
     if disk and disk.full_at_us:
         problems.append(Concern("install", f"{outlook(disk)} {MAKE_ROOM}", urgent=True))
     notes = [concern for concern in of_caches if not concern.urgent]
@@ -110,7 +111,6 @@ def _problems(catalog: Catalog, reports: Sequence[SelfReport], served: set[str])
         yield Concern("install", f"{key} cannot be used: {why}", urgent=True)
     if not catalog.restoration.done:
         yield Concern("install", catalog.restoration.why_closed, urgent=True)
-    yield from of_shard_limit({shard for report in reports for shard in report.server.shards})
     all_known = of_working_servers(reports) and not any(report.server.busy for report in reports)
     if all_known:
         now = catalog.now()
@@ -127,16 +127,6 @@ def _problems(catalog: Catalog, reports: Sequence[SelfReport], served: set[str])
         for reach in report.reaches:
             for text in reach.driver_troubles:
                 yield Concern("cache", text, "", True, _under_way_on(catalog, reach.cluster))
-
-
-def of_shard_limit(shards: set[str]) -> Iterator[Concern]:
-    if len(shards) >= MAX_SHARDS:
-        text = (
-            f"This install has {MAX_SHARDS:,} shards, the limit, so it may refuse the nodes of a new cluster "
-            "that has no experiment. Stop any apps that give each machine a cluster of its own, or revoke "
-            "their credential."
-        )
-        yield Concern("install", text)
 
 
 def _under_way_on(catalog: Catalog, cluster: str) -> list[str]:

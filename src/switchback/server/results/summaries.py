@@ -17,7 +17,7 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from switchback.analysis import panel_parts
+from switchback.analysis.inputs import panel_parts
 from switchback.ledger.seal import Outlasting, Seal
 from switchback.log.parts import get_whole, put_whole
 from switchback.schedule.plan import KEPT
@@ -35,7 +35,7 @@ class Line(msgspec.Struct, frozen=True, array_like=True):
     """As much of a seal as a list of them needs."""
 
     seal: Seal
-    """Without its metrics, its labels and its lists of streams and of deaths."""
+    """Without its metrics, its labels and its lists of streams, clients and deaths."""
     digest: str
     totals: dict[str, tuple[int, float, int, float, int]]
     """The fields of `api.blocks.Totals`."""
@@ -53,11 +53,17 @@ class Line(msgspec.Struct, frozen=True, array_like=True):
             seal, plan=plan, roster=(), missing=(), gone=(), metrics={}, excluded_metrics={}, by_label={}
         )
         deaths = seal.deaths and msgspec.structs.replace(seal.deaths, listed=())
+        clients = seal.clients and msgspec.structs.replace(seal.clients, listed=())
         outlasting = seal.outlasting and tuple(
             Outlasting(each.arm, each.count, {}) for each in seal.outlasting
         )
         brief = msgspec.structs.replace(
-            brief, unlisted_gone=seal.gone_count, deaths=deaths, outlasting=outlasting
+            brief,
+            unlisted_gone=seal.gone_count,
+            deaths=deaths,
+            vanished=seal.vanished and msgspec.structs.replace(seal.vanished, listed=()),
+            outlasting=outlasting,
+            clients=clients,
         )
         totals = {
             name: (m.count, m.sum, sum(m.slice_counts), math.fsum(m.slice_sums), sum(m.slice_invalid))

@@ -14,11 +14,17 @@ from switchback.errors import SwitchbackError
 from switchback.schedule.durations import format_duration
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary
+from switchback.segments.layout import Layout
 from switchback.server.catalog.catalog import Catalog
+from switchback.server.catalog.scope import Scope
+from switchback.server.placement.assignment import Assignment
+from switchback.server.placement.membership import Membership
 from switchback.server.results.briefs import Brief, Briefs, Findings
 from switchback.server.results.disk_forecast import Forecaster
+from switchback.server.results.limits import of_limits
 from switchback.server.results.owners import QUICK_PATIENCE_S, Owners, SelfReport
 from switchback.server.results.status import status_of
+from switchback.server.results.team_view import report_within
 from switchback.wording import concerns, states
 from switchback.wording.format import listed
 from switchback.wording.tolerance import tolerance_now
@@ -46,6 +52,7 @@ class Survey:
         forecaster: Forecaster,
         etcd_problems: Callable[[], Awaitable[Mapping[str, str]]],
         wanted_jump: Callable[[], Jump | None],
+        membership: Membership,
     ) -> None:
         self._catalog = catalog
         self._owners = owners
@@ -54,8 +61,11 @@ class Survey:
         self._forecaster = forecaster
         self._etcd_problems = etcd_problems
         self._wanted_jump = wanted_jump
+        self._membership = membership
 
-    async def look(self, judged: Sequence[History], watched: Sequence[History], quick: bool = False) -> Look:
+    async def look(
+        self, judged: Sequence[History], watched: Sequence[History], scope: Scope, quick: bool = False
+    ) -> Look:
         """With the verdicts of `judged`, and the latest seals of those of `watched` that are recent.
 
         A `quick` one has no forecast of the disk, and its reports may be a second old.
@@ -68,17 +78,22 @@ class Survey:
             asyncio.gather(*(self._of_seals(each, patience_s) for each in recent(self._catalog, watched))),
         )
         reports = [replace(each, server=_as_shown(each.server, etcd_problems)) for each in reports]
-        found = []
+        catalog, found = self._catalog.within(scope), []
         if any(report.server.works for report in reports):
             found = [
+                *of_homes(self._membership.assignment, [each.server for each in reports]),
                 *self._of_verdicts(judged, briefs),
                 *chain.from_iterable(of_seals),
+                *of_limits(catalog, {shard for each in reports for shard in each.server.shards}, scope),
                 *of_fleet_time(self._wanted_jump()),
                 *of_absent_members(etcd_problems.keys() - {report.server.name for report in reports}),
             ]
         disk = None if quick else self._forecaster.as_it_stands(reports)
-        status = status_of(self._catalog, reports, disk, found)
-        return Look(replace(status, can_bear=tolerance_now(status.servers, etcd_problems)), reports, briefs)
+        hidden = self._catalog.histories.keys() - catalog.histories.keys()
+        reports = [report_within(report, scope, hidden) for report in reports]
+        status = status_of(catalog, reports, disk, found)
+        can_bear = tolerance_now(status.servers, etcd_problems, self._membership.assignment.homes)
+        return Look(replace(status, can_bear=can_bear), reports, briefs)
 
     async def _of_etcd(self, quick: bool) -> Mapping[str, str]:
         """A silent member holds up no experiment while the others have a quorum."""
@@ -131,6 +146,17 @@ def of_absent_members(names: Collection[str]) -> list[Concern]:
         "If it was removed, copy every bundle again, and restart the servers in turn."
     )
     return [Concern("server", text, urgent=True)] if names else []
+
+
+def of_homes(assignment: Assignment, servers: Sequence[ServerStatus]) -> list[Concern]:
+    working = [server.name for server in servers if server.works or server.busy]
+    homes = Layout.of(assignment.peers.values()).homes
+    out = [region for region, home in homes.items() if not home.is_safe(working)]
+    text = (
+        f"The clusters at home in {listed(out)} acknowledge and seal nothing until servers work in two zones "
+        "there. Their nodes spool. If those servers are gone for good, `switchback remove` them."
+    )
+    return [Concern("install", text, urgent=True)] if out else []
 
 
 def of_fleet_time(jump: Jump | None) -> list[Concern]:

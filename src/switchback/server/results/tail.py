@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from switchback.analysis.panel_parts import PanelPart, PartBuilder
+from switchback.analysis.inputs.panel_parts import PanelPart, PartBuilder
 from switchback.ledger.seal import LateNote, Seal
 from switchback.log.reports import Encoded
 from switchback.segments.store import Ref

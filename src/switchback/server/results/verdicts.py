@@ -1,11 +1,18 @@
 """What a verdict rests on, from the seals."""
 
+from collections.abc import Iterable
 from importlib.metadata import version
 
-from switchback.analysis.halting.halting_verdict import halting_verdict
+import msgspec
+from blake3 import blake3
+
+from switchback.analysis.inputs.neighbours import overlapping
 from switchback.analysis.report import Results
 from switchback.analysis.results import sealed_everywhere
+from switchback.analysis.verdicts.halting_verdict import halting_verdict
 from switchback.schedule.versions import History
+from switchback.server.catalog.catalog import Catalog
+from switchback.server.catalog.scope import Scope
 from switchback.server.results.briefs import Basis, Judged
 from switchback.server.results.reader import Reader
 
@@ -19,9 +26,23 @@ async def basis_of(history: History, reader: Reader) -> Basis:
     key = f"{len(history.versions)} {history.halted_us} {end} {recent.late}" + " aside" * len(
         history.set_asides
     )
-    key += " suspected" * bool(history.suspicion())
-    key += "".join(f" suspended {one.from_us}" for one in history.suspensions if one.until_us is None)
+    key += " gap" * len(history.gaps)
+    if told := [
+        (str(one), one.clusters, one.from_us, one.until_us, one.suspect) for one in history.suspensions
+    ]:
+        key += " suspended " + blake3(msgspec.json.encode(told)).hexdigest(8)
     return Basis(f"{key} {RELEASE}", bool(recent.sealed_until), end == history.blocks)
+
+
+def beside(
+    history: History, catalog: Catalog, scopes: Iterable[Scope]
+) -> tuple[tuple[History, ...], frozenset[str]]:
+    """The experiments that its verdict allows for, whoever asks, and the names that a reader may not see."""
+    others = overlapping(history, catalog.histories.values())
+    teams = {scope for scope in scopes if not scope.is_whole and scope.covers_all(history.named_clusters())}
+    return others, frozenset(
+        each.name for each in others if not all(team.covers_all(each.named_clusters()) for team in teams)
+    )
 
 
 def judged(found: Results) -> Judged:

@@ -8,6 +8,7 @@ The catalog has already checked the schedule's hash chain, and refuses to hand o
 """
 
 from collections.abc import AsyncIterator, Iterator
+from itertools import chain, groupby
 from typing import NamedTuple
 
 import msgspec
@@ -52,7 +53,7 @@ async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
     try:
         parts, stretches, expired = await unexpired(store, scan)
         left = {block for part in parts for block in part.digests}
-        for part in parts:
+        for part in chain.from_iterable(map(_between_gaps, parts)):
             published, doubts = {}, {start: _Doubts() for start in part.heads}
             async for seal in published_seals(store, part):
                 published[seal.plan.block] = seal.digest()
@@ -82,6 +83,13 @@ async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
         found(min(left, default=None), f"the log cannot be read, so {len(left)} seals are unchecked: {error}")
     problems.sort(key=lambda problem: problem.block or 0)
     yield Audited(scan.cluster, checked, measurements, problems, expired)
+
+
+def _between_gaps(scan: Scan) -> Iterator[Scan]:
+    """In a gap lies a checkpoint that does not follow from the steps before it, so no replay crosses it."""
+    ends = [scan.first_block, *(end for _, end in scan.history.gaps_in(scan.cluster))]
+    for first, blocks in groupby(sorted(scan.digests), lambda block: max(e for e in ends if e <= block)):
+        yield msgspec.structs.replace(scan, first_block=first, digests={b: scan.digests[b] for b in blocks})
 
 
 async def _unreadable_late(

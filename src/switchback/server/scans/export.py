@@ -6,7 +6,7 @@ at any later time, so the scan goes on until it has met as many late ones as the
 of a cluster's shards are read one after another. Earlier releases let late rows expire before their block,
 whose seal is then flagged as expired.
 
-A block that a restore lost has no seal, but the measurements that the backup had of it are exported too.
+A block that a restore or a rollback lost has no seal, but the measurements that are left of it are exported.
 A backup may lack some for good, so a failure to read them is reported beside the files. So is a log
 whose end is lost. Only that tells which other blocks are open, so all of theirs is then held back.
 """
@@ -25,7 +25,7 @@ from switchback.api.scans import PARQUET_OPTIONS, Chunk, Event, Exported, Progre
 from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.lost import first_open
-from switchback.ledger.records import Deliver, Join, Open, PartClosed, Rewind, Sealed, Upgrade
+from switchback.ledger.records import Deliver, Join, Lost, Open, PartClosed, Rewind, Sealed, Step, Upgrade
 from switchback.ledger.refold import doubt_edges_us
 from switchback.ledger.rewind import UNNOTICED_US
 from switchback.ledger.shards import FIRST
@@ -112,9 +112,8 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
             f"The log of {scan.cluster} has {rows.counted:,} counted and {rows.late:,} late measurements, "
             f"but its reports say {counted:,} and {late:,}. Run `switchback audit`."
         )
-    if loss := _loss_of(scan):
-        lost_plans, restored_us = loss
-        others_us = Counter(unsealed_us) - Counter(filter(None, [scan.history.lost_span_us(scan.cluster)]))
+    for lost_plans, restored_us in _losses_of(scan):
+        others_us = Counter(unsealed_us) - Counter(scan.history.lost_spans_us(scan.cluster))
         lost = LostRows(scan.history, scan.cluster, lost_plans, list(others_us))
         since_us = lost_plans[min(lost_plans)].start_us
         async for problem in _gather_lost(store, scan, lost, since_us, restored_us):
@@ -135,7 +134,7 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
         blocks += 1
         seals.append(seal)
         if len(seals) == _SEALS_A_GROUP or blocks == len(scan.digests):
-            for chunk in sealed.write(sealed_table(seals, late_by_block, whole)):
+            for chunk in sealed.write(sealed_table(seals, late_by_block, whole, scan.history)):
                 yield chunk
             seals = []
     for chunk in sealed.close():
@@ -213,31 +212,40 @@ def _joined(ledger: Ledger) -> dict[str, tuple[str, str]]:
     return {key: (without_secrets(each.node), each.role) for key, each in ledger.state.roster.streams.items()}
 
 
-def _loss_of(scan: Scan) -> tuple[dict[int, BlockPlan], int] | None:
-    """The scan's lost blocks that had begun by the restore, if there are any, and the restore's time."""
-    if not (loss := scan.history.loss) or scan.cluster not in loss.first_blocks:
-        return None
-    first = max(scan.first_block, loss.first_blocks[scan.cluster])
-    plans = Schedule(scan.history).plans(
-        scan.cluster, first, loss.restored_us, max(0, scan.end_block - first)
-    )
-    return ({plan.block: plan for plan in plans}, loss.restored_us) if plans else None
+def _losses_of(scan: Scan) -> Iterator[tuple[dict[int, BlockPlan], int]]:
+    """The scan's blocks that each rollback or restore lost, with the time of any restore."""
+    history, cluster = scan.history, scan.cluster
+    rollbacks = (gap for gap in history.gaps if gap.cause == "rollback")
+    losses = [(gap.first_blocks, gap.end_block, sys.maxsize) for gap in rollbacks]
+    if loss := history.loss:
+        losses.append((loss.first_blocks, history.blocks, loss.restored_us))
+    schedule = Schedule(replace(history, gaps=()))
+    for first_blocks, end, restored_us in losses:
+        first, end = max(scan.first_block, first_blocks.get(cluster, end)), min(end, scan.end_block)
+        if plans := schedule.plans(cluster, first, min(restored_us, history.experiment.start_of(end) - 1)):
+            yield {plan.block: plan for plan in plans}, restored_us
 
 
 async def _gather_lost(
     store: SegmentStore, scan: Scan, rows: LostRows, since_us: int, restored_us: int
 ) -> AsyncIterator[str | None]:
-    """Feed `rows` what the backup had of each shard's log, and pause whenever they should be taken.
+    """Feed `rows` what each shard's log had before the loss, and pause whenever they should be taken.
 
     Where a log cannot be read further, it yields the reason.
     """
+    name, block = scan.history.name, scan.history.experiment.block_at(since_us)
+
+    def is_past(step: Step) -> bool:
+        gaps = (each for each in step.records if isinstance(each, Lost) and each.experiment == name)
+        return step.at_us >= restored_us or any(gap.first_block <= block < gap.end_block for gap in gaps)
+
     for head in scan.heads.values():
         try:
             async for stretch in whole_stretches(store, head, since_us, scan.expiry):
                 checkpoint, steps = await read_since(store, stretch.head, stretch.since_us)
                 joined = _joined(await read_ledger(store, scan.cluster, checkpoint))
                 async for step in steps:
-                    if step.at_us >= restored_us:
+                    if is_past(step):
                         break
                     for record in step.records:
                         if isinstance(record, Join):

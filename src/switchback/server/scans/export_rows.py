@@ -91,7 +91,7 @@ class RawRows:
         """By block, for the shard whose log is being read."""
         self.count = self.counted = self.late = self.held_back = 0
         self.late_by_block: Counter[int] = Counter()
-        self._grid = history.experiment
+        self._history, self._grid = history, history.experiment
         self._cluster = cluster
         self._plans = plans
         self._hold_back_us = hold_back_us
@@ -125,10 +125,9 @@ class RawRows:
         node, role = joined[batch.stream]
         planes = unpack_payload(batch)
         first_row, had = 0, len(self._pieces)
-        for run in runs_of(
-            batch, planes, shift_of(batch, record.shift_us), arrived_us, record.clock_in_doubt
-        ):
+        for run in runs_of(batch, planes, shift_of(batch, record.shift_us), arrived_us, record):
             stamp = stamp_for(self._grid.name, run.group.stamps)
+            arm = self._history.arm_name(stamp.version, stamp.arm) if stamp else None
             tallied = stamp_for(self._grid.name, run.stamps)
             for window, start, end in self._cut(run):
                 if plan := window.plan:
@@ -147,9 +146,9 @@ class RawRows:
                         seq=batch.seq,
                         stamp_version=stamp.version if stamp else None,
                         stamp_block=stamp.block if stamp else None,
-                        stamp_arm=stamp.arm.label if stamp else None,
+                        stamp_arm=arm,
                         stamp_status=stamp.status.label if stamp else None,
-                        stamps=_stamps_json(shown),
+                        stamps=_stamps_json(shown, plan.experiment, arm),
                         held_back=window.held_back,
                         labels=_labels_json(run.group.metrics, plan.labels if window.held_back else None),
                     )
@@ -226,18 +225,21 @@ class RawRows:
 
 
 class LostRows(RawRows):
-    """Of blocks that a restore lost. No seal counts them."""
+    """Of blocks that a restore or a rollback lost. No seal counts them."""
 
     def _tally(self, plan: BlockPlan, window: str, reason: str | None) -> tuple[str | None, str | None]:
         return None, "lost_block"
 
 
 @lru_cache(maxsize=1024)
-def _stamps_json(stamps: tuple[Stamp, ...]) -> str:
+def _stamps_json(stamps: tuple[Stamp, ...], experiment: str, arm: str | None) -> str:
+    """Only the arm of this `experiment` has its name. Another's candidate goes by its number."""
     by_experiment = {
         s.experiment: {"version": s.version, "block": s.block, "arm": s.arm.label, "status": s.status.label}
         for s in stamps
     }
+    if arm:
+        by_experiment[experiment]["arm"] = arm
     return msgspec.json.encode(by_experiment).decode()
 
 

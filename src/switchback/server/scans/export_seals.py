@@ -7,7 +7,8 @@ import msgspec
 import pyarrow as pa
 
 from switchback.ledger.seal import Seal
-from switchback.server.results.blocks import detail, summarize
+from switchback.schedule.versions import History
+from switchback.server.results.blocks import detail, summarize, with_names
 
 _TIME = pa.timestamp("us", "UTC")
 _INT = pa.int64()
@@ -50,6 +51,8 @@ def sealed_schema() -> Any:
             "unlisted_gone": _INT,
             **dict.fromkeys(("deaths", "unwatched", "begun", "recorded", "unrecorded"), _INT),
             "died": pa.list_(pa.struct({"stream": text, "node": text, "alive_us": _INT, "dead_us": _INT})),
+            "vanished": _INT,
+            "vanishings": pa.list_(pa.struct({"last_us": _INT, "selector": text, "series": _INT})),
             "outlasting": pa.map_(text, _INT),
             "causes": pa.list_(pa.struct({"target": text, "from_us": _INT, "to_us": _INT, "cause": text})),
             "versions_seen": pa.list_(_INT),
@@ -62,10 +65,16 @@ def sealed_schema() -> Any:
     )
 
 
-def sealed_table(seals: Sequence[Seal], late: Mapping[int, int], whole_blocks: Container[int]) -> Any:
+def sealed_table(
+    seals: Sequence[Seal],
+    late: Mapping[int, int],
+    whole_blocks: Container[int],
+    history: History | None = None,
+) -> Any:
     rows = []
     for seal in seals:
-        brief = msgspec.to_builtins(summarize(seal, late.get(seal.plan.block, 0)))
+        block = summarize(seal, late.get(seal.plan.block, 0))
+        brief = msgspec.to_builtins(with_names(block, history) if history else block)
         rest = msgspec.to_builtins(detail(seal))
         rows.append(
             {

@@ -110,6 +110,8 @@
       const data = this.dataset;
       this.clusters = data.clusters.split(" ");
       this.rows = data.rows.split(" ");
+      this.candidateNames = data.names?.split(" ");
+      this.candidates = data.candidates?.split(" ");
       this.blocks = this.rows[0].length;
       this.leftOut = JSON.parse(data.leftOut);
       this.first = Number(data.firstBlock);
@@ -160,7 +162,7 @@
         item.append(text);
         return pen;
       };
-      ARMS.forEach((arm, index) => entry(2 * SEALED + index, arm));
+      ARMS.forEach((arm, index) => entry(2 * SEALED + index, index && this.candidateNames ? "a candidate" : arm));
       STATES.forEach(({ name, key }, state) => {
         if (state !== SEALED && counts[state]) entry(2 * state + 1, `${key ?? name} (${counts[state].toLocaleString("en")})`);
       });
@@ -355,7 +357,8 @@
     describe(cell) {
       const [code, block] = [this.code(cell), this.first + cell.column];
       const start = new Date((Number(this.dataset.startUs) + block * this.dataset.blockUs) / 1000);
-      const what = code < 0 ? "not in the experiment" : `${ARMS[code & 1]}, ${STATES[code >> 1].name}`;
+      const arm = this.candidateNames?.[this.candidates[cell.row][cell.column]] ?? ARMS[code & 1];
+      const what = code < 0 ? "not in the experiment" : `${arm}, ${STATES[code >> 1].name}`;
       const why = this.leftOut.find(([from, end]) => from <= block && block < end)?.[2];
       return `${this.clusters[cell.row]}, block ${block}: ${what}${why ? `, left out (${why})` : ""} · ${start.toISOString().slice(0, 19).replace("T", " ")} UTC`;
     }

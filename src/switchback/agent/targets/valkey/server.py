@@ -24,6 +24,7 @@ from redis.backoff import NoBackoff
 from redis.retry import Retry
 
 from switchback.agent.targets.target import Change, Reading, TargetDownError, TargetError, Usage
+from switchback.agent.targets.valkey import eviction
 from switchback.agent.targets.valkey.address import Address, unreadable
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
@@ -155,7 +156,7 @@ class Valkey:
 
     def _read(self) -> Reading:
         pipeline = self._client.pipeline(transaction=False)
-        pipeline.info("server", "stats", "replication", "persistence", "cluster", "commandstats")
+        pipeline.info("server", "memory", "stats", "replication", "persistence", "cluster", "commandstats")
         pipeline.config_get(*self._parameters.values(), _READS_WHEN_DOWN)
         changed_ns = _changed_ns(self._file.path)
         try:
@@ -173,6 +174,7 @@ class Valkey:
         saves, path = rewrites["calls"] - rewrites["failed_calls"], str(info["config_file"])
         self._file = _ConfigFile(path, changed_ns if path == self._file.path else _changed_ns(path), saves)
         resets = self._count_resets(info)
+        sizes = (info[name] for name in ("maxmemory", "used_memory", "used_memory_startup"))
         return Reading(
             values={name: found[parameter] for name, parameter in self._parameters.items()},
             instance=info["run_id"],
@@ -184,7 +186,16 @@ class Valkey:
             local=self._is_direct(info),
             stops_alone=bool(info.get("cluster_enabled")) and found.get(_READS_WHEN_DOWN) == "no",
             means=_means,
+            destroys=partial(self._destroys, eviction.Memory(info["maxmemory_policy"], *sizes)),
         )
+
+    def _destroys(self, serving: eviction.Memory, control: Settings, values: Settings) -> str:
+        def under(settings: Settings) -> eviction.Memory:
+            return serving.under(
+                {self._parameters[name]: _canonical(each) for name, each in settings.items()}
+            )
+
+        return eviction.loss(under(control), under({**control, **values}))
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
         """CONFIG SET is all or nothing, so there is nothing to interrupt."""

@@ -1,0 +1,3 @@
+module switchback
+
+go 1.22

@@ -1,0 +1,200 @@
+package switchback
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// A Visit is the HTTP request that [Node.Middleware] is measuring. It is safe for concurrent use.
+type Visit struct {
+	mu      sync.Mutex
+	node    *Node
+	request Request
+	values  []Value
+	room    [6]Value
+	writer  responseWriter
+}
+
+type visitKey struct{}
+
+// Current returns the visit of a request's context. Outside the middleware that runs control, and records nothing.
+func Current(ctx context.Context) *Visit {
+	if v, ok := ctx.Value(visitKey{}).(*Visit); ok {
+		return v
+	}
+	return new(Visit)
+}
+
+// Arm is as on a [Request]. Work that goes on after the response gets the arm of the moment.
+func (v *Visit) Arm(experiment string) string {
+	request := v.answering()
+	return request.Arm(experiment)
+}
+
+// Settings returns that arm's settings.
+func (v *Visit) Settings(experiment string) Settings {
+	request := v.answering()
+	return request.Settings(experiment)
+}
+
+func (v *Visit) answering() Request {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.request.hasEnded {
+		return v.node.Peek()
+	}
+	return v.request
+}
+
+// Label is as on a [Request].
+func (v *Visit) Label(name, value string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.request.Label(name, value)
+}
+
+// Set adds metrics to the measurement. Each replaces any of its name, the middleware's own included.
+func (v *Visit) Set(values ...Value) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, value := range values {
+		if i := v.indexOf(value); i >= 0 {
+			v.values[i] = value
+		} else {
+			v.values = append(v.values, value)
+		}
+	}
+}
+
+func (v *Visit) indexOf(value Value) int {
+	return slices.IndexFunc(v.values, func(other Value) bool { return other.name == value.name })
+}
+
+// Middleware makes one measurement of each request, but for those to the paths in skip.
+//
+// It has latency_ms, error, abandoned, and whatever the handler gives to [Visit.Set]. error is 1 for a status
+// of 500 or more, a panic, a body that does not fit its Content-Length, and a request that outlasts its write
+// deadline or its context's. A client that hangs up is no error, and sets abandoned. A hijacked connection,
+// such as a WebSocket, is not measured.
+func (n *Node) Middleware(next http.Handler, skip ...string) http.Handler {
+	n.hasMiddleware.Store(true)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx := r.Context()
+		if outer, _ := ctx.Value(visitKey{}).(*Visit); outer != nil && outer.node == n || slices.Contains(skip, r.URL.Path) {
+			next.ServeHTTP(w, r)
+			return
+		}
+		v := &Visit{node: n, request: n.Begin(), writer: responseWriter{ResponseWriter: w, ctx: ctx}}
+		v.values, v.writer.visit, v.writer.isHead = v.room[:0], v, r.Method == http.MethodHead
+		if server, ok := ctx.Value(http.ServerContextKey).(*http.Server); ok && server.WriteTimeout > 0 {
+			v.writer.deadline = time.Now().Add(server.WriteTimeout)
+		}
+		hasReturned := false
+		defer func() { v.end(hasReturned) }()
+		next.ServeHTTP(&v.writer, r.WithContext(context.WithValue(ctx, visitKey{}, v)))
+		hasReturned = true
+	})
+}
+
+func (v *Visit) end(hasReturned bool) {
+	w := &v.writer
+	hasTimedOut := errors.Is(w.ctx.Err(), context.DeadlineExceeded) || hasReturned && w.hasMissedDeadline()
+	isAbandoned := w.isAbandoned() && !hasTimedOut
+	w.noteStatus(http.StatusOK)
+	isBroken := !hasReturned || w.hasLength && w.unwritten != 0
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, value := range [...]Value{
+		Metric("latency_ms", float64(monotonicNs()-v.request.beganNs)/float64(time.Millisecond)),
+		Flag("error", w.hasFailed || hasTimedOut || isBroken && !isAbandoned),
+		Flag("abandoned", isAbandoned),
+	} {
+		if v.indexOf(value) < 0 {
+			v.values = append(v.values, value)
+		}
+	}
+	v.request.Record(v.values...)
+}
+
+type responseWriter struct {
+	http.ResponseWriter
+	ctx                                     context.Context
+	visit                                   *Visit
+	deadline                                time.Time // For writes, or zero.
+	unwritten                               int64     // Of its Content-Length.
+	isHead, hasStatus, hasLength, hasFailed bool
+}
+
+func (w *responseWriter) isAbandoned() bool { return errors.Is(w.ctx.Err(), context.Canceled) }
+
+// hasMissedDeadline flushes if the deadline has passed, since a buffered answer would fail only after the handler.
+func (w *responseWriter) hasMissedDeadline() bool {
+	return !w.deadline.IsZero() && time.Now().After(w.deadline) && errors.Is(w.FlushError(), os.ErrDeadlineExceeded)
+}
+
+func (w *responseWriter) SetWriteDeadline(deadline time.Time) error {
+	w.deadline = deadline
+	return http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)
+}
+
+func (w *responseWriter) noteStatus(status int) {
+	if w.hasStatus || status < http.StatusOK {
+		return
+	}
+	w.hasStatus, w.hasFailed = true, status >= http.StatusInternalServerError && !w.isAbandoned()
+	hasBody := !w.isHead && status != http.StatusNoContent && status != http.StatusNotModified
+	if text := w.Header().Get("Content-Length"); text != "" && hasBody {
+		length, err := strconv.ParseInt(text, 10, 64)
+		w.unwritten, w.hasLength = w.unwritten+length, err == nil && length >= 0
+	}
+}
+
+func (w *responseWriter) WriteHeader(status int) {
+	w.noteStatus(status)
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *responseWriter) Write(data []byte) (int, error) {
+	w.noteStatus(http.StatusOK)
+	count, err := w.ResponseWriter.Write(data)
+	w.unwritten -= int64(count)
+	return count, err
+}
+
+func (w *responseWriter) ReadFrom(source io.Reader) (int64, error) {
+	count, err := io.Copy(w.ResponseWriter, source)
+	if w.unwritten -= count; count > 0 {
+		w.noteStatus(http.StatusOK)
+	}
+	return count, err
+}
+
+func (w *responseWriter) Flush() { w.FlushError() }
+
+func (w *responseWriter) FlushError() error {
+	w.noteStatus(http.StatusOK)
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffered, err := http.NewResponseController(w.ResponseWriter).Hijack()
+	if err == nil {
+		w.deadline = time.Time{}
+		v := w.visit
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.request.Discard()
+	}
+	return conn, buffered, err
+}
+
+func (w *responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -1,0 +1,134 @@
+package switchback;
+
+import com.sun.net.httpserver.Filter;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+
+/**
+ * Makes a {@link Visit} of each request to the JDK's HTTP server. A handler gets it from {@link Visit#current}.
+ *
+ * <p>A handler that returns before it answers must keep the visit, and later give it a status and close it.
+ */
+public final class HttpFilter extends Filter {
+    private final Node node;
+    private final List<String> skipped;
+
+    /**
+     * Makes a filter, to add to a context's.
+     *
+     * @param node this process's
+     * @param skipped paths that are not measured
+     */
+    public HttpFilter(Node node, String... skipped) {
+        this.node = node;
+        this.skipped = List.of(skipped);
+    }
+
+    @Override
+    public String description() {
+        return "Measures each request for Switchback";
+    }
+
+    @Override
+    public void doFilter(HttpExchange exchange, Chain chain) throws IOException {
+        if (Visit.current().isOf(node.pins)
+                || skipped.contains(exchange.getRequestURI().getPath())) {
+            chain.doFilter(exchange);
+            return;
+        }
+        Visit visit = node.visit();
+        boolean answersLater = false;
+        try {
+            exchange.setStreams(null, new Body(exchange, visit));
+            chain.doFilter(exchange);
+            answersLater = exchange.getResponseCode() < 0;
+            if (!answersLater) {
+                visit.status(exchange.getResponseCode());
+            }
+        } finally {
+            if (answersLater) {
+                visit.detach();
+            } else {
+                visit.close();
+            }
+        }
+    }
+
+    /** A write that fails is this server's only sign that the client has hung up, unless the handler misused it. */
+    private static final class Body extends OutputStream {
+        private final HttpExchange exchange;
+        private final OutputStream out;
+        private final Visit visit;
+        private long writtenBytes;
+        private boolean isClosed;
+
+        Body(HttpExchange exchange, Visit visit) {
+            this.exchange = exchange;
+            this.visit = visit;
+            out = exchange.getResponseBody();
+        }
+
+        @Override
+        public void write(int data) throws IOException {
+            count(1);
+            watch(() -> out.write(data));
+        }
+
+        @Override
+        public void write(byte[] data, int offset, int length) throws IOException {
+            count(length);
+            watch(() -> out.write(data, offset, length));
+        }
+
+        @Override
+        public void flush() throws IOException {
+            watch(out::flush);
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (writtenBytes < declaredBytes()) {
+                visit.fail();
+            }
+            watch(out::close);
+            isClosed = true;
+        }
+
+        private void count(int bytes) {
+            writtenBytes += bytes;
+            long declared = declaredBytes();
+            if (declared >= 0 && writtenBytes > declared) {
+                visit.fail();
+            }
+        }
+
+        /** The server sets this header as it sends them. It is -1 for a body in chunks, and where none is allowed. */
+        private long declaredBytes() {
+            String length = exchange.getResponseHeaders().getFirst("Content-length");
+            int code = exchange.getResponseCode();
+            boolean isChunked = exchange.getResponseHeaders().containsKey("Transfer-encoding");
+            boolean hasBody = code >= 200 && code != 204 && code != 304;
+            if (length == null || isChunked || !hasBody || exchange.getRequestMethod().equals("HEAD")) {
+                return -1;
+            }
+            return Long.parseLong(length);
+        }
+
+        private void watch(Write write) throws IOException {
+            try {
+                write.run();
+            } catch (IOException error) {
+                if (exchange.getResponseCode() >= 0 && !isClosed && !visit.hasFailed()) {
+                    visit.status(exchange.getResponseCode()).abandon();
+                }
+                throw error;
+            }
+        }
+    }
+
+    private interface Write {
+        void run() throws IOException;
+    }
+}

@@ -1,0 +1,63 @@
+package switchback;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** What the relay has posted: the stamps and settings of the next few seconds. */
+record Table(List<Span> spans) {
+    static final Table EMPTY = new Table(List.of());
+
+    record Choice(String experiment, String arm, Settings settings) {}
+
+    record Span(long untilNs, List<Stamp> stamps, List<Choice> choices) {}
+
+    /** A malformed one is empty, since a request is reading it. */
+    static Table parse(String text) {
+        try {
+            Map<String, Object> posted = Json.parse(text);
+            List<Span> spans = new ArrayList<>();
+            for (Object span : (List<?>) posted.get("spans")) {
+                spans.add(span((Map<?, ?>) span, (List<?>) posted.get("choices")));
+            }
+            return new Table(spans);
+        } catch (RuntimeException malformed) {
+            return EMPTY;
+        }
+    }
+
+    /** Returns null once the table has run out. */
+    Span at(long nowNs) {
+        for (Span span : spans) {
+            if (nowNs < span.untilNs) {
+                return span;
+            }
+        }
+        return null;
+    }
+
+    static Stamp stamp(List<?> posted) {
+        int arm = ((Long) posted.get(3)).intValue();
+        int status = ((Long) posted.get(4)).intValue();
+        return new Stamp((String) posted.get(0), (Long) posted.get(1), (Long) posted.get(2), arm, status);
+    }
+
+    private static Span span(Map<?, ?> posted, List<?> allChoices) {
+        List<Stamp> stamps = new ArrayList<>();
+        for (Object stamp : (List<?>) posted.get("stamps")) {
+            stamps.add(stamp((List<?>) stamp));
+        }
+        List<Choice> choices = new ArrayList<>();
+        for (Object index : (List<?>) posted.get("choices")) {
+            choices.add(choice((Map<?, ?>) allChoices.get(((Long) index).intValue())));
+        }
+        return new Span((Long) posted.get("until_ns"), List.copyOf(stamps), choices);
+    }
+
+    /** Its names are interned, so that they are quick to compare with the app's literals. */
+    private static Choice choice(Map<?, ?> posted) {
+        String experiment = (String) posted.get("experiment");
+        String arm = (String) posted.get("name");
+        return new Choice(experiment.intern(), arm.intern(), new Settings(posted.get("settings")));
+    }
+}

@@ -1,0 +1,164 @@
+"""A larger pool in a real Go or Java service, of which four processes share one relay.
+
+The relay is killed and started again midway, and then each process is replaced. The truth is what the
+service's callers measure.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from datetime import UTC, datetime
+from http.client import HTTPConnection
+from pathlib import Path
+from random import Random
+from statistics import fmean
+
+BIN = Path(sys.executable).parent
+ROOT = Path(__file__).resolve().parents[2]
+BLOCK_S, BLOCKS, PROCESSES = 2, 32, 4
+LEAD_S = 12
+SEARCHES_PER_S = 8
+"""On each process, at random times, whatever its answers take. They are the same times in every run."""
+
+EXPERIMENT = f"""
+name = "pool"
+clusters = ["web-01"]
+start = START
+block = "{BLOCK_S}s"
+washout = "500ms"
+duration = "{BLOCKS * BLOCK_S}s"
+seed = 8271
+primary = "latency_ms"
+hold = "none"
+settles_within = "500ms"
+
+[arms]
+control = {{ pool_size = 2 }}
+treatment = {{ pool_size = 8 }}
+
+[metrics.latency_ms]
+better = "lower"
+"""
+
+
+def switchback(*arguments: object) -> str:
+    return subprocess.check_output([BIN / "switchback", *map(str, arguments)], text=True)
+
+
+def build_go(folder: Path) -> list[str]:
+    """Returns the command that runs the service."""
+    subprocess.run(
+        ["go", "build", "-buildvcs=false", "-o", folder / "fares"], cwd=ROOT / "examples/go", check=True
+    )
+    return [f"{folder}/fares"]
+
+
+def build_java(folder: Path) -> list[str]:
+    sources = *ROOT.glob("clients/java/src/main/java/switchback/*.java"), ROOT / "examples/java/Fares.java"
+    subprocess.run(["javac", "-d", folder / "classes", *sources], check=True)
+    java = Path(shutil.which("javac")).resolve().with_name("java")
+    return [str(java), "-Xlog:disable", "-cp", f"{folder}/classes", "Fares"]  # Warnings would go to stdout.
+
+
+BUILDS = {"go": build_go, "java": build_java}
+
+
+def call_service(
+    program: list[str], due_s: float, lives_until_s: list[float], random: Random
+) -> list[tuple[float, float]]:
+    """Run one process after another, and search on each. Returns each search's end and its milliseconds."""
+    searches = []
+    for until_s in lives_until_s:
+        with subprocess.Popen(program, stdout=subprocess.PIPE, text=True) as service:
+            try:
+                connection = HTTPConnection(service.stdout.readline().strip())
+                while (began_s := time.time()) < until_s:
+                    connection.request("GET", "/search")
+                    connection.getresponse().read()
+                    searches.append((time.time(), 1000 * (time.time() - began_s)))
+                    due_s += random.expovariate(SEARCHES_PER_S)
+                    time.sleep(max(0, due_s - time.time()))
+            finally:
+                service.terminate()
+    return searches
+
+
+def run(language: str, folder: Path, stack: ExitStack) -> tuple[dict, str]:
+    def start_relay() -> subprocess.Popen:
+        relay = stack.enter_context(subprocess.Popen([BIN / "switchback", "relay", folder / "relay"]))
+        stack.callback(relay.terminate)
+        return relay
+
+    os.environ["PATH"] = f"{BIN}{os.pathsep}{os.environ['PATH']}"
+    os.environ.update(SWITCHBACK_CONFIG=f"{folder}/install/client.toml", SWITCHBACK_RELAY=f"{folder}/relay")
+    program = BUILDS[language](folder)
+    stack.callback(switchback, "down", folder / "install")
+    switchback("up", folder / "install")
+    relay, start_s, duration_s = start_relay(), int(time.time()) + LEAD_S, BLOCKS * BLOCK_S
+    file = folder / "pool.toml"
+    file.write_text(EXPERIMENT.replace("START", datetime.fromtimestamp(start_s, UTC).isoformat()))
+    print(switchback("create", file), end="", file=sys.stderr)
+    with ThreadPoolExecutor(PROCESSES) as pool:
+        lives = [[start_s + (0.6 + n / 20) * duration_s, start_s + duration_s + 1] for n in range(PROCESSES)]
+        callers = [
+            pool.submit(call_service, program, start_s - LEAD_S, each, Random(n))
+            for n, each in enumerate(lives)
+        ]
+        time.sleep(max(0, start_s + 0.3 * duration_s - time.time()))
+        print("Killing the relay, and starting another.", file=sys.stderr)
+        relay.kill()
+        relay.wait()
+        start_relay()
+        searches = [search for caller in callers for search in caller.result()]
+    deadline_s = time.monotonic() + 120
+    while len(blocks := json.loads(switchback("blocks", "pool", "--json"))) < BLOCKS:
+        if time.monotonic() > deadline_s:
+            sys.exit(switchback("blocks", "pool"))
+        time.sleep(1)
+    seen, arms = {"control": [], "treatment": []}, {block["block"]: block["arm"] for block in blocks}
+    for ended_s, took_ms in searches:
+        block, inside_s = divmod(ended_s - start_s, BLOCK_S)
+        if block in arms and inside_s > max(0.5, took_ms / 1000):  # It also began in that block.
+            seen[arms[block]].append(took_ms)
+    results = json.loads(switchback("results", "pool", "--json"))
+    report = {
+        "truth": fmean(seen["treatment"]) - fmean(seen["control"]),
+        "effect": next(row["effect"] for row in results["metrics"] if row["statistic"] == "mean"),
+        "verdict": results["verdict"],
+        "reasons": results["reasons"],
+        "served": sum(start_s <= ended_s < start_s + duration_s for ended_s, _ in searches),
+        "counts": {kind: sum(block["counts"][kind] for block in blocks) for kind in blocks[0]["counts"]},
+        "unstamped": [block["excluded"].get("no_stamp", 0) for block in blocks],
+        "missing": [gap for block in blocks for gap in block["missing"]],
+        "deaths": sum(block["deaths"]["count"] for block in blocks),
+        "audit_ok": json.loads(switchback("audit", "pool", "--json"))["ok"],
+    }
+    return report, switchback("results", "pool")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("language", choices=BUILDS)
+    parser.add_argument("--json", action="store_true", help="print only JSON")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="sb-") as folder, ExitStack() as stack:
+        report, results = run(options.language, Path(folder), stack)
+    if options.json:
+        return print(json.dumps(report, indent=2))
+    print(results)
+    print(
+        f"The callers made {report['served']} searches, and the seals hold {sum(report['counts'].values())}."
+    )
+    print(f"They saw a change of {report['truth']:+.1f} ms, and Switchback found {report['effect']:+.1f} ms.")
+    sys.exit(0 if report["verdict"] == "better" else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+"""Measuring every cluster from one store that has Prometheus's query API."""

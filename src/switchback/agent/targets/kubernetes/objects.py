@@ -1,0 +1,263 @@
+"""A target for each kind of object. A spec says what is asked for, and pods or a status what is serving."""
+
+import hashlib
+import re
+import secrets
+import threading
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from functools import partial
+
+from switchback.agent.targets.kubernetes import deploy_tools, names
+from switchback.agent.targets.kubernetes.api import Api
+from switchback.agent.targets.kubernetes.names import UNSET, Field, Ref
+from switchback.agent.targets.kubernetes.paths import MANAGER, Json, Path, find, managers
+from switchback.agent.targets.kubernetes.pods import Pod
+from switchback.agent.targets.kubernetes.workload import Values, Workload, has, why_not_rolling
+from switchback.agent.targets.target import Change, Reading, TargetError
+from switchback.clock import SECOND_US
+from switchback.errors import InputError
+from switchback.node.stamper import Settings
+
+_DEFAULT_WINDOWS_S = {"scaleUp": 0, "scaleDown": 300}
+
+
+class KubernetesObject(ABC):
+    restarts = True
+    """A change replaces the pods."""
+
+    def __init__(self, api: Api, ref: Ref, settings: dict[str, str], workloads: Sequence[Ref]) -> None:
+        self.api, self.ref, self.settings = api, ref, settings
+        self._workloads = [Workload(api, each) for each in workloads]
+
+    @abstractmethod
+    def _field(self, text: str, whole: Json) -> Field: ...
+
+    @abstractmethod
+    def _waits_for(self, whole: Json, asked: Settings) -> str:
+        """Why what is asked for is not serving. Empty if it is."""
+
+    @abstractmethod
+    def _write(self, change: Change, dry_run: bool) -> None: ...
+
+    def _lag_us(self, whole: Json) -> int:
+        return 0
+
+    def read(self, interrupted: threading.Event | None = None) -> Reading:
+        reading = self.api.in_time(self._read)
+        return reading._replace(deaths=tuple(pod for each in self._workloads for pod in each.take_deaths()))
+
+    def apply(self, change: Change, interrupted: threading.Event) -> None:
+        self.api.in_time(lambda: self._write(change, dry_run=False))
+
+    def refusal(self, values: Settings) -> str | None:
+        def try_them() -> str:
+            self._write(Change(values), dry_run=True)
+            rolled = self._workloads if self.restarts else ()
+            reasons = ((each.ref, why_not_rolling(self.api.get(each.ref))) for each in rolled)
+            return next((f"{ref} would not roll, since {why}." for ref, why in reasons if why), "")
+
+        try:
+            return self.api.in_time(try_them)
+        except TargetError as error:
+            return str(error)
+
+    def _read(self) -> Reading:
+        whole = self.api.get(self.ref)
+        fields = {name: self._field(text, whole) for name, text in self.settings.items()}
+        asked = {name: field.read(whole) for name, field in fields.items()}
+        writers = {name: managers(whole, field.path) for name, field in fields.items()}
+        waits_for = self._waits_for(whole, asked)
+        return Reading(
+            values=asked,
+            converging=bool(waits_for),
+            instance=whole["metadata"]["uid"],
+            # Whoever changes a field becomes its manager. The generation would also count each scaling.
+            revision=[[(each.get("manager"), each.get("time")) for each in its] for its in writers.values()],
+            tells=True,
+            means=names.means,
+            waits_for=waits_for,
+            asked=asked,
+            synced={
+                n: text for n, its in writers.items() if (text := deploy_tools.explain(self.settings[n], its))
+            },
+            lag_us=self._lag_us(whole),
+        )
+
+    def _set(self, change: Change, dry_run: bool) -> Json:
+        """A field that is gone keeps no other from control."""
+
+        def paths(whole: Json) -> dict[Path, object]:
+            found, failures = {}, []
+            for name, value in change.values.items():
+                try:
+                    field = self._field(self.settings[name], whole)
+                    found[field.path] = field.written(value)
+                except TargetError as error:
+                    failures.append(error)
+            if failures and not (found and change.is_control):
+                raise failures[0]
+            return found
+
+        return self.api.apply(self.ref, paths, dry_run=dry_run)
+
+
+class Template(KubernetesObject):
+    """The containers of a Deployment or a StatefulSet."""
+
+    def __init__(self, api: Api, ref: Ref, settings: dict[str, str]) -> None:
+        super().__init__(api, ref, settings, [ref])
+        self._fields: dict[str, Field] = {}
+
+    def _container_field(self, text: str, template: Json) -> Field:
+        """It keeps to the container that it first found, whichever others are added."""
+        if not (text in self._fields and find(template, self._fields[text].path[:3])):
+            self._fields[text] = names.container_field(text, template)
+        return self._fields[text]
+
+    def _field(self, text: str, whole: Json) -> Field:
+        field = self._container_field(text, whole["spec"]["template"])
+        return field._replace(path=("spec", "template", *field.path))
+
+    def _of_pod(self, values: Settings, template: Json) -> Values:
+        """What a template leaves unset, admission may fill in."""
+        given = ((self.settings[name], value) for name, value in values.items() if value is not UNSET)
+        return {self._container_field(text, template): value for text, value in given}
+
+    def _waits_for(self, whole: Json, asked: Settings) -> str:
+        values = self._of_pod(asked, whole["spec"]["template"])
+        return self._workloads[0].waits_for(whole, asked, lambda pod: has(pod.made_from, values))
+
+    def _write(self, change: Change, dry_run: bool) -> None:
+        self._workloads[0].roll(
+            change, lambda template: self._of_pod(change.values, template), dry_run=dry_run
+        )
+
+
+class Autoscaler(KubernetesObject):
+    restarts = False
+
+    def _field(self, text: str, whole: Json) -> Field:
+        return names.autoscaler_field(text, whole)
+
+    def _waits_for(self, whole: Json, asked: Settings) -> str:
+        spec, status = whole["spec"], whole.get("status", {})
+        self._follow_pods(Ref(spec["scaleTargetRef"]["kind"].lower(), spec["scaleTargetRef"]["name"]))
+        conditions = {each["type"]: each for each in status.get("conditions", ())}
+        generation = whole["metadata"].get("generation", 0)
+        if not conditions or status.get("observedGeneration", generation) < generation:
+            return "its controller has not seen it yet"
+        needs_metrics = any(text.startswith("target.") for text in self.settings.values())
+        for name in "AbleToScale", *["ScalingActive"] * needs_metrics:
+            if find(conditions, (name, "status")) == "False":
+                return f"it is not scaling, with {conditions[name].get('reason')}"
+        if not spec["minReplicas"] <= (replicas := status.get("currentReplicas", 0)) <= spec["maxReplicas"]:
+            return f"it has {replicas} replicas, which is outside its bounds"
+        return ""
+
+    def _follow_pods(self, scaled: Ref) -> None:
+        """For their deaths."""
+        if [each.ref for each in self._workloads] != [scaled]:
+            self._workloads = [Workload(self.api, scaled)] if scaled.kind in names.WORKLOADS else []
+        for each in self._workloads:
+            each.pods(self.api.get(scaled))
+
+    def _lag_us(self, whole: Json) -> int:
+        """For so long it goes by what it would have done under the other arm."""
+        windows_s = (
+            (find(whole, ("spec", "behavior", way)) or {}).get("stabilizationWindowSeconds", default_s)
+            for way, default_s in _DEFAULT_WINDOWS_S.items()
+        )
+        return int(max(windows_s)) * SECOND_US
+
+    def _write(self, change: Change, dry_run: bool) -> None:
+        whole = self._set(change, dry_run)
+        if change.is_control:
+            self.api.release(self.ref, whole)
+
+
+class ConfigMap(KubernetesObject):
+    """Nothing shows when a running pod has read a key again, if it ever does. So the pods are replaced, and
+    each new one is annotated with a digest of the value that the key had by then.
+
+    A pod that has lived through a change of a key may have either value, whatever its digest: a container
+    reads it again when it restarts. So each change begins an edition, and no pod of an earlier one stays."""
+
+    _outdated = False
+    """A key has changed since the templates' edition began."""
+
+    @property
+    def _edition(self) -> Field:
+        return Field(("metadata", "annotations", f"switchback/edition-{_digest(str(self.ref))}"))
+
+    def _field(self, text: str, whole: Json) -> Field:
+        return Field(("data", text.removeprefix("data.")))
+
+    def _digests(self, values: Settings) -> Values:
+        return {
+            Field(
+                ("metadata", "annotations", f"switchback/data-{_digest(f'{self.ref}/{self.settings[name]}')}")
+            ): _digest(names.text_of(value))
+            for name, value in values.items()
+        }
+
+    def _waits_for(self, whole: Json, asked: Settings) -> str:
+        digests = self._digests(asked)
+        writers = [managers(whole, self._field(self.settings[name], whole).path) for name in asked]
+
+        def has_key(pod: Pod, field: Field, its: list[Json]) -> bool:
+            if (found := field.read(pod.made_from)) is UNSET:  # It is from before any experiment.
+                return all(each.get("manager") != MANAGER for each in its)
+            return found == digests[field] or (
+                bool(its) and all(each.get("time", "~") < pod.created for each in its)
+            )
+
+        def is_current(template: Json, pod: Pod) -> bool:
+            return self._edition.read(pod.made_from) == self._edition.read(template) and all(
+                has_key(pod, *each) for each in zip(digests, writers, strict=True)
+            )
+
+        waits = []
+        for workload in self._workloads:
+            template = (its := self.api.get(workload.ref))["spec"]["template"]
+            self._outdated |= any(field.read(template) not in (UNSET, digests[field]) for field in digests)
+            waits.append(workload.waits_for(its, asked, partial(is_current, template)))
+        return next(filter(None, waits), "")
+
+    def _write(self, change: Change, dry_run: bool) -> None:
+        before, digests, new = self.api.get(self.ref), self._digests(change.values), secrets.token_hex(8)
+        keys = {self._field(self.settings[name], before): value for name, value in change.values.items()}
+        self._outdated |= not (dry_run or has(before, keys))
+
+        def annotations(template: Json) -> Values:
+            stands = has(template, digests) and not self._outdated
+            return {**digests, self._edition: self._edition.read(template) if stands else new}
+
+        whole = self._set(change, dry_run)
+        for workload in self._workloads:
+            workload.roll(change, annotations, dry_run=dry_run)
+        self._outdated &= dry_run
+        if change.is_control:
+            self.api.release(self.ref, whole)
+
+
+def _digest(text: str) -> str:
+    return hashlib.sha256(text.encode()).hexdigest()[:16]
+
+
+def open_object(api: Api, text: str, settings: dict[str, str], used_by: Sequence[str]) -> KubernetesObject:
+    """It calls no server."""
+    ref, users = names.parse_ref(text), list(dict.fromkeys(map(names.parse_ref, used_by)))
+    names.check_fields(ref.kind, settings)
+    if not re.fullmatch(r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?", api.namespace):
+        raise InputError(f"{api.namespace[:80]!r} cannot be the name of a namespace.")
+    if (ref.kind == names.CONFIG_MAP) != bool(users) or any(
+        each.kind not in names.WORKLOADS for each in users
+    ):
+        raise InputError(
+            "A configmap, and nothing else, needs --used-by for each deployment or statefulset that reads "
+            "it. Their pods are replaced at each change, since nothing else shows that they have it."
+        )
+    if ref.kind in names.WORKLOADS:
+        return Template(api, ref, settings)
+    return (ConfigMap if users else Autoscaler)(api, ref, settings, users)

@@ -1,0 +1,131 @@
+"""A workload's pods, kept current by a watch, and the deaths of their containers.
+
+A watch that ends for any reason is replaced by a new list at the next reading. Deaths are the growth of
+counts in each pod's status, so those of that gap are found late, and none twice.
+"""
+
+import threading
+from collections.abc import Iterable
+from concurrent.futures import Future
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from switchback.agent.targets.kubernetes.api import FAILURES, Api
+from switchback.agent.targets.kubernetes.names import DEPLOYMENT, STATEFUL_SET, Ref
+from switchback.agent.targets.kubernetes.paths import Json, find
+
+
+class Pod(NamedTuple):
+    uid: str
+    name: str
+    workload: Ref | None
+    made_from: Json
+    """Its annotations and containers, in the shape of a template."""
+    created: str
+    ends: datetime | None
+    """When its grace period is over, if it is being deleted."""
+    finished: bool
+    ready: bool
+    waits_for: str
+    restarts: int
+    deaths: int
+
+    def may_serve(self, now: datetime) -> bool:
+        """One that is being deleted may still drain its connections."""
+        return not self.finished and (self.ends is None or now < self.ends)
+
+
+def pod_of(whole: Json) -> Pod:
+    metadata, status = whole["metadata"], whole.get("status", {})
+    containers = [*status.get("initContainerStatuses", ()), *status.get("containerStatuses", ())]
+    conditions = {each["type"]: each for each in status.get("conditions", ())}
+    reasons = [find(each, ("state", "waiting", "reason")) for each in containers]
+    reasons.append(find(conditions, ("PodScheduled", "reason")))
+    kept = [
+        {key: each.get(key) for key in ("name", "env", "image", "resources")}
+        for each in whole["spec"]["containers"]
+    ]
+    ends = metadata.get("deletionTimestamp")
+    return Pod(
+        uid=metadata["uid"],
+        name=metadata["name"],
+        workload=_workload_of(metadata),
+        made_from={"metadata": {"annotations": metadata.get("annotations")}, "spec": {"containers": kept}},
+        created=metadata["creationTimestamp"],
+        ends=datetime.fromisoformat(ends) if ends else None,
+        finished=status.get("phase") in ("Succeeded", "Failed"),
+        ready=not ends and find(conditions, ("Ready", "status")) == "True",
+        waits_for=next(filter(None, reasons), ""),
+        restarts=(restarts := sum(each.get("restartCount", 0) for each in containers)),
+        deaths=restarts + sum(_is_dead(each, bool(ends)) for each in containers),
+    )
+
+
+def _workload_of(metadata: Json) -> Ref | None:
+    """Selectors may overlap, as with a canary's. A ReplicaSet is named for its Deployment and its hash."""
+    owner: Json = next((each for each in metadata.get("ownerReferences", ()) if each.get("controller")), {})
+    if owner.get("kind") == "ReplicaSet" and (suffix := find(metadata, ("labels", "pod-template-hash"))):
+        return Ref(DEPLOYMENT, owner["name"].removesuffix(f"-{suffix}"))
+    return Ref(STATEFUL_SET, owner["name"]) if owner.get("kind") == "StatefulSet" else None
+
+
+def _is_dead(container: Json, told_to_stop: bool) -> bool:
+    """It has died, and has not been restarted yet."""
+    state = container.get("state", {})
+    end = find(container, ("lastState", "terminated")) if "waiting" in state else state.get("terminated")
+    return bool(end) and (end.get("reason") == "OOMKilled" or (end["exitCode"] != 0 and not told_to_stop))
+
+
+class Pods:
+    def __init__(self, api: Api, workload: Ref, selector: Json) -> None:
+        self.selector = selector
+        self._api, self._workload = api, workload
+        self._lock = threading.Lock()
+        self._pods: dict[str, Pod] = {}
+        self._listed: Future[None] | None = None
+        """None while nothing follows them."""
+        self._died: list[str] | None = None
+        """None until the first list, whose deaths are from before the agent."""
+
+    def current(self) -> list[Pod]:
+        """Those that may be serving."""
+        if not (listed := self._listed):
+            listed = self._listed = Future()
+            threading.Thread(target=self._follow, args=[listed], daemon=True).start()
+        listed.result(self._api.left_s())
+        return self.last_seen()
+
+    def last_seen(self) -> list[Pod]:
+        now = datetime.now(UTC)
+        with self._lock:
+            return [pod for pod in self._pods.values() if pod.may_serve(now)]
+
+    def take_deaths(self) -> list[str]:
+        with self._lock:
+            died, self._died = self._died or [], self._died and []
+        return died
+
+    def _follow(self, listed: "Future[None]") -> None:
+        try:
+            pods, version = self._api.list_pods(self.selector, pod_of)
+            self._see(pods, gone=self._pods.keys() - {pod.uid for pod in pods})
+            listed.set_result(None)
+            for event, whole in self._api.watch_pods(self.selector, version):
+                self._see([pod := pod_of(whole)], gone=[pod.uid] * (event == "DELETED"))
+        except FAILURES as error:
+            if not listed.done():
+                listed.set_exception(error)
+        finally:
+            self._listed = None
+
+    def _see(self, pods: Iterable[Pod], gone: Iterable[str]) -> None:
+        with self._lock:
+            died = []
+            for pod in (each for each in pods if each.workload == self._workload):
+                last = self._pods.get(pod.uid)
+                counted = last.deaths if last and last.restarts <= pod.restarts else 0  # A reboot resets it.
+                died += [pod.name] * (pod.deaths - counted)
+                self._pods[pod.uid] = pod._replace(deaths=max(pod.deaths, counted))
+            for uid in gone:
+                self._pods.pop(uid, None)
+            self._died = [] if self._died is None else self._died + died

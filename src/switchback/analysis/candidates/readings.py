@@ -1,0 +1,82 @@
+"""What a screen needs of its seals: one value of each metric for each cluster and block."""
+
+import math
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from switchback.analysis.candidates.estimate import Effects, Floats
+from switchback.analysis.inputs.table import ran_its_arm
+from switchback.clock import SECOND_US
+from switchback.ledger.histogram import bucket_bounds
+from switchback.ledger.seal import MetricSummary, Seal
+from switchback.schedule.experiment import Experiment
+from switchback.schedule.plan import KEPT
+from switchback.schedule.versions import History
+from switchback.wire.stamp import Status
+
+Totals = Mapping[str, Sequence[float]]
+"""By recorded metric, the count and then the sum."""
+
+
+class Readings:
+    def __init__(self, experiment: Experiment, clusters: Sequence[str]) -> None:
+        """`experiment` is any version from the screen."""
+        self.names = ["control", *sorted(experiment.candidates)]
+        self.rows = {cluster: row for row, cluster in enumerate(clusters)}
+        self.experiment = experiment
+        self.arms = np.zeros((len(clusters), 0), np.int64)
+        """By cluster and block, a place in `names`."""
+        self.cells = {name: np.zeros((2, len(clusters), 0)) for name in experiment.metrics}
+        """By metric: the values, and the traffic behind them, which is 0 where there is no value."""
+
+    def reach(self, blocks: int) -> None:
+        if (more := blocks - self.arms.shape[1]) > 0:
+            self.arms = np.pad(self.arms, ((0, 0), (0, more)))
+            self.cells = {name: np.pad(its, ((0, 0), (0, 0), (0, more))) for name, its in self.cells.items()}
+
+    def add(self, history: History, seal: Seal, included: Totals, excluded: Totals) -> None:
+        """The seal needs its metrics only if a quantile decides."""
+        plan = seal.plan
+        self.reach(plan.block + 1)
+        cell = self.rows[seal.cluster], plan.block
+        self.arms[cell] = self.names.index(history.arm_name(plan.version, plan.arm))
+        left_out = sum(sum(counts[KEPT]) for counts in seal.excluded.values())
+        if ran_its_arm(sum(seal.confirmed[KEPT]), left_out) and Status.SUSPENDED.label not in seal.excluded:
+            for name, cells in self.cells.items():
+                cells[:, *cell] = self._value(name, seal, included, excluded)
+
+    def effects(self, metric: str, turns: Sequence[range]) -> Effects:
+        """Each turn is the blocks in which one stay is measured."""
+        self.reach(turns[-1].stop if turns else 0)
+        blocks = np.array(turns, np.int64).reshape(len(turns), -1) if turns else np.zeros((0, 1), np.int64)
+        values, traffic = self.cells[metric][:, :, blocks]
+        whole: Floats = traffic.sum(axis=2)
+        means = (values * traffic).sum(axis=2) / np.where(whole > 0, whole, np.nan)
+        return Effects(means, whole, self.arms[:, blocks].max(axis=2), len(self.names))
+
+    def _value(self, name: str, seal: Seal, included: Totals, excluded: Totals) -> tuple[float, float]:
+        experiment, metric = self.experiment, self.experiment.metrics[name]
+        count, total, *_ = included.get(metric.ratio[0] if metric.ratio else name, (0, 0))
+        if metric.ratio:
+            below = included.get(metric.ratio[1], (0, 0))[1] * bool(count or not metric.gauge)
+            total *= experiment.tick_us / SECOND_US if metric.gauge else 1
+            return (total / below, abs(below)) if below else (0, 0)
+        if not count:
+            return 0, 0
+        if name == experiment.primary_metric and experiment.primary_quantile:
+            return _quantile(seal.metrics[name], experiment.primary_quantile), count
+        if metric.gauge == "sum":
+            edges_us = seal.plan.edges_us()
+            first, end = (math.ceil(edges_us[at] / experiment.tick_us) for at in (KEPT.start, KEPT.stop))
+            sources = (count + excluded.get(name, (0,))[0]) / max(end - first, 1)
+            return total / count * sources, 1
+        return total / count, 1 if metric.gauge else count
+
+
+def _quantile(summary: MetricSummary, share: float) -> float:
+    """Values are taken to be evenly spread inside a bucket."""
+    counts = np.array(summary.bucket_counts, float)
+    ranks = np.column_stack([counts.cumsum() - counts, counts.cumsum()])
+    edges = np.column_stack(bucket_bounds(np.array(summary.buckets, np.int64)))
+    return float(np.interp(share * counts.sum(), ranks.ravel(), edges.ravel()))

@@ -1,0 +1,1 @@
+"""What the analysis reads: seals, series and files, as arrays."""

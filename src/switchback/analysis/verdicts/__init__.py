@@ -1,0 +1,1 @@
+"""From estimates and checks to a verdict, and the words for it."""

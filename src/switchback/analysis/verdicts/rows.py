@@ -1,0 +1,293 @@
+"""One statistic's interval and checks, turned into its verdict and the reasons for it."""
+
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import astuple, replace
+
+from switchback.analysis.checks import biases
+from switchback.analysis.checks.biases import Biases
+from switchback.analysis.checks.data_loss import DataLoss
+from switchback.analysis.checks.evidence import explain
+from switchback.analysis.checks.loss_under_load import FIND_THE_CAUSE, Hidden
+from switchback.analysis.checks.neighbours import check_neighbours
+from switchback.analysis.checks.outlasting import TAIL_SHARE, check_outlasting_tail
+from switchback.analysis.checks.tail import check_tail
+from switchback.analysis.estimates.answer import Answer
+from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, Look
+from switchback.analysis.estimates.launch import Beside
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.estimates.quantiles import (
+    QuantileEffect,
+    across_buckets,
+    fewest_values,
+    quantile_by_block,
+    quantile_effect,
+    value_step,
+)
+from switchback.analysis.report import Check, Interval, MetricResult
+from switchback.analysis.verdicts.guardrails import CLEARED, SHIPPABLE
+from switchback.analysis.verdicts.headline import amount
+from switchback.analysis.verdicts.lasting import CLEAR, clear_range, in_all, lasting_range
+from switchback.analysis.verdicts.rule import (
+    decide,
+    guard_of,
+    harm,
+    is_large_regression,
+    tolerated,
+    verdict_of,
+)
+from switchback.wire.stamp import Arm
+
+
+@dataclass(frozen=True)
+class Trust:
+    """What a metric's mean says about all its statistics."""
+
+    checks: tuple[Check, ...]
+    biases: Biases | None = None
+
+
+def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interval) -> MetricResult:
+    """`short` may be wider than the answer knows, by what buckets hide. Every interval then widens alike."""
+    plain, control = answer.look.interval(answer.short), row.control or 0.0
+    lowest = -control if measure.never_negative and row.control_error else -math.inf
+
+    def widened(interval: Interval) -> Interval:
+        ends = zip(astuple(interval), astuple(short), astuple(plain), strict=True)
+        return Interval(
+            *(None if None in each else max(each[0] + each[1] - each[2], lowest) for each in ends)
+        )
+
+    margin, launch = measure.series.metric.margin_at(control), widened(answer.launch)
+    behind = measure.contrast.seen if answer.settled else measure.contrast.block_weights > 0
+    counts_events = bool(row.ceiling) or (measure.counts_events and row.name == row.metric)
+    events_in = float(measure.events.trials[behind].sum()) * counts_events
+    hidden = 0.0 if short.low is None else max(harm(short, row)[1] - harm(plain, row)[1], 0)
+    row = replace(
+        row,
+        margin=margin,
+        tolerated=tolerated(margin, row, events_in, answer.noise + hidden),
+        basis="long_holds" if answer.from_holds else "short_blocks",
+        short_blocks=widened(plain),
+        likeliest=widened(answer.likeliest),
+        launch=launch,
+        long_holds=launch if answer.settled else Interval(),
+    ).showing(widened(answer.interval))
+    measured = row.likeliest if answer.settled and answer.look.final else row.interval
+    if is_large_regression(row) and decide(measured, row) != "worse":
+        return replace(row, basis="short_blocks").showing(row.short_blocks)
+
+    def biased(effect: Estimate, side: float) -> Estimate:
+        own, wider = (plain.low, short.low) if side > 0 else (plain.high, short.high)
+        return answer.with_minutes(effect).less((own or 0) - (wider or 0))
+
+    # If the effect moves, its steady fit is no short-run effect, and may rest on a few flips of holds.
+    table = measure.table
+    is_clear = not answer.from_holds or abs(answer.short.z) > CLEAR or table.schedule.sides is not None
+    if not (answer.holds and answer.look.of_primary and launch.low is not None and is_clear):
+        return row
+    declared = table.settles_within_us is not None
+    holds = filter(None, (answer.holds, *answer.beside.despite_rival))
+    ranges = [lasting_range(each, biased, answer.look.final, declared) for each in holds]
+    if answer.beside_all:
+        ranges.append(clear_range(answer.beside_all[0]))
+    return replace(row, lasting=in_all(ranges))
+
+
+def launch_checks(measure: Measure, row: MetricResult, answer: Answer, short: Interval) -> list[Check]:
+    """What stands between this `answered` row and a verdict. If it is a neighbour, nothing else is blamed."""
+    evidence = [*filter(None, [explain(answer, row)])]
+    if not measure.table.neighbours:
+        return evidence
+    if not (check := check_neighbours(answer, row, answered(measure, row, answer.alone, short))):
+        return evidence
+    return [check, *evidence] if check.status == "passed" else [check]
+
+
+def despite_loss(loss: DataLoss, row: MetricResult) -> tuple[MetricResult, list[Check]]:
+    """With room in its interval for an arm that seems to break under strain, whatever the verdict.
+
+    The checks ask whether what was lost could take away the verdict that the row is heading for.
+    """
+    interval = row.interval if is_large_regression(row) else row.likeliest
+    if decide(interval, row) == "undecided" != verdict_of(row):
+        half = (row.effect or 0) / 2  # There an effect is as likely to be taken back as to last.
+        interval = Interval(row.effect, half, half)
+    verdict, control = decide(interval, row), None if row.name == row.metric else row.control
+    checks = [] if verdict == "undecided" else loss.check_bounds(interval, verdict, control)
+    if row.low is None or not (silenced := loss.silenced(control)):
+        return row, checks
+    for arm, hidden in silenced.items():
+        row = _allowing_for(row, hidden, arm)
+    if any(check.name == "silenced" and check.status != "passed" for check in checks):
+        return row, checks
+    finding = " ".join(f"{hidden.finding}, which the interval allows for." for hidden in silenced.values())
+    if decide(row.interval, row) == "undecided" == verdict_of(row):
+        return row, [*checks, Check("silenced", "suspect", finding, FIND_THE_CAUSE)]
+    return row, [*checks, Check("silenced", "passed", finding, bears=True)]
+
+
+def guardrail_despite_loss(
+    measure: Measure, row: MetricResult, q: float | None, found: list[Hidden], trust: Trust
+) -> MetricResult:
+    """Its bound allows for what treatment's outages could hide. That proves no harm, and rules none out."""
+    if not found or row.low is None:
+        return row
+    hidden, final = max(found, key=lambda each: each.size), measure.table.stage == "planned_end"
+    wider = _allowing_for(row, hidden, Arm.TREATMENT)
+    if guard_of(row, final) not in CLEARED or row.verdict == "withheld":
+        return wider
+    check = check_silenced_tail(measure, row, q, found)
+    if not check and guard_of(wider, final) not in CLEARED:
+        finding = f"{hidden.finding}: more than the guardrail may leave open."
+        check = Check("silenced", measure.table.doubt, finding, FIND_THE_CAUSE)
+    check = check or Check("silenced", "passed", f"{hidden.finding}, which the interval allows for.")
+    wider = replace(wider, checks=(*row.checks, check), reasons=(), next_steps=())
+    return concluded(wider, (*trust.checks * (q is not None), *wider.checks))
+
+
+def check_silenced_tail(
+    measure: Measure, row: MetricResult, q: float | None, found: Iterable[Hidden]
+) -> Check | None:
+    """A disaster lies beyond any quantile, so enough such requests can take it anywhere."""
+    for hidden in found:
+        if q is not None and hidden.share > TAIL_SHARE * min(q, 1 - q):
+            finding = f"{hidden.sign} could put {hidden.share:.2%} more of its requests beyond {row.name}."
+            return Check("silenced", measure.table.doubt, finding, FIND_THE_CAUSE)
+    return None
+
+
+def _allowing_for(row: MetricResult, hidden: Hidden, arm: Arm) -> MetricResult:
+    move = hidden.size if (arm == Arm.TREATMENT) == (row.better == "lower") else -hidden.size
+    low, high = row.lasting.low, row.lasting.high
+    row = replace(row, lasting=Interval(None, low and low + min(move, 0), high and high + max(move, 0)))
+    row = replace(row, launch=_stretched(row.launch, move), long_holds=_stretched(row.long_holds, move))
+    return row.showing(_stretched(row.interval, move))
+
+
+def _stretched(interval: Interval, move: float) -> Interval:
+    if interval.low is None or interval.high is None:
+        return interval
+    return replace(interval, low=interval.low + min(move, 0), high=interval.high + max(move, 0))
+
+
+def concluded(row: MetricResult, checks: Sequence[Check]) -> MetricResult:
+    verdict, margin = verdict_of(row), amount(row.margin or 0, row.unit)
+    if is_large_regression(row):
+        checks = [check for check in checks if check.status == "failed" and check.name not in biases.NAMES]
+    failed = [check for check in checks if check.status == "failed"]
+    doubts = failed or [check for check in checks if check.status == "suspect"]
+    reasons = [*row.reasons, *(check.finding for check in doubts)]
+    if doubts:
+        verdict = "withheld" if failed else "undecided"
+    elif row.effect is not None and row.low is None:
+        reasons.append(
+            "Every pair so far ran its arms in the same order, or in step with another experiment's, so a "
+            "trend or that experiment would look like an effect."
+        )
+    elif row.effect is not None and verdict == "undecided":
+        inside = "no margin is set" if row.margin is None else f"is not inside the margin of {margin}"
+        reasons.append(f"The interval includes zero, and {inside}.")
+    elif verdict == "no_difference":
+        reasons.append(f"The whole interval is inside the margin of {margin}.")
+    elif row.effect is not None and decide(row.interval, row) == "undecided":
+        lasts = ", and the holds favour its lasting over its being taken back, however it settles"
+        reasons.append(
+            f"The effect is clear{lasts * (not is_large_regression(row))}. The interval is stricter than "
+            "that, and still includes zero."
+        )
+    elif row.effect is not None:
+        side = "above" if row.effect > 0 else "below"
+        reasons.append(f"The whole interval is {side} zero, and {row.better} is better.")
+    steps = dict.fromkeys((*(check.next_step for check in doubts), *row.next_steps))
+    return replace(row, verdict=verdict, reasons=tuple(reasons), next_steps=tuple(steps))
+
+
+def short_quantile(measure: Measure, q: float, look: Look) -> QuantileEffect | None:
+    """From the short blocks. None without histograms from enough pairs."""
+    series = measure.series
+    if not (histograms := series.histograms):
+        return None
+    compared = np.asarray(measure.table.schedule.compared.any(axis=0))
+    step, kept_bits = value_step(series.sums[:, :100]), series.metric.kept_bits
+    found = quantile_effect(histograms.keys, histograms.short[compared], q, look, step, kept_bits)
+    return across_buckets(found, *series.edges, compared, q, look) if found and series.edges else found
+
+
+def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, trust: Trust) -> MetricResult:
+    """A quantile has no slices of its own, so it takes its mean's checks, and their biases in proportion."""
+    row = replace(row, statistic=f"p{100 * q:.10g}")
+    found = short_quantile(measure, q, look) if trust.biases else None
+    if not (found and trust.biases and measure.series.histograms):
+        reason = (
+            f"This quantile needs histograms from {MIN_PAIRS} pairs of blocks, with {fewest_values(q):,} "
+            "values under each arm."
+        )
+        if trust.biases and measure.series.metric.series and not measure.series.histograms:
+            reason = f"A quantile needs buckets, and a source of {row.metric} has none, as a summary has not."
+            row = replace(row, next_steps=(f"Export {row.metric} as a histogram, or drop its `quantiles`.",))
+        return concluded(replace(row, reasons=(reason,), margin=measure.series.metric.margin), trust.checks)
+    scale = abs(found.control / measure.control) if found.control_error and measure.clear_of_zero else 1.0
+    of_mean, histograms = trust.biases, measure.series.histograms
+
+    def answer_from_holds(with_incidents: bool) -> Answer:
+        phases = of_mean.launch.phases
+        by_block = quantile_by_block(histograms, q, measure.table.schedule, phases, with_incidents)
+        holds, beside = (None, Beside()) if by_block is None else of_mean.launch.holds_of(by_block, q)
+        return Answer(of_mean, found.estimate, holds, look, scale, beside)
+
+    answer = answer_from_holds(with_incidents=False)
+    blank = replace(row, control=found.control, control_error=found.control_error)
+    row = answered(measure, blank, answer, found.interval)
+    tail = None
+    if found.hidden and (edges := measure.series.edges):
+        row = replace(row, resolution=found.hidden[row.better == "lower"])
+        compared = measure.table.schedule.compared.any(axis=0)
+        tail = check_tail(edges[0].keys, edges[0].short[compared], q, row, look)
+    checks = (
+        *launch_checks(measure, row, answer, found.interval),
+        tail,
+        check_outlasting_tail(measure, row, q),
+    )
+    row = replace(row, checks=tuple(filter(None, checks)))
+    if answer.settled:
+        whole = answered(measure, blank, answer_from_holds(with_incidents=True), found.interval)
+        row = _despite_incidents(row, whole, look)
+    return concluded(row, (*trust.checks, *row.checks))
+
+
+def _despite_incidents(row: MetricResult, whole: MetricResult, look: Look) -> MetricResult:
+    """One spell can decide an arm's quantile. It proves nothing, but treatment's own may be its doing.
+
+    So if the `whole` run is worse for treatment, the bound takes in that harm too.
+    """
+    worse = 1 if row.better == "lower" else -1
+    if None in (row.launch.low, whole.launch.low):
+        return row
+    in_both = in_all([row.lasting, whole.lasting])
+    lasting = replace(row.lasting, high=in_both.high) if worse > 0 else replace(row.lasting, low=in_both.low)
+    if sum(harm(whole.launch, whole)) <= sum(harm(row.launch, row)):
+        return row
+
+    def reaching(interval: Interval) -> Interval:
+        return _stretched(interval, worse * max(harm(whole.launch, whole)[1] - harm(interval, row)[1], 0))
+
+    def may_ship(each: MetricResult) -> bool:
+        return verdict_of(each) in SHIPPABLE if look.of_primary else guard_of(each, look.final) in CLEARED
+
+    wider = replace(row, launch=reaching(row.launch), long_holds=reaching(row.long_holds), lasting=lasting)
+    wider = (
+        replace(wider, tolerated=max(row.tolerated or 0, whole.tolerated or 0)) if may_ship(row) else wider
+    )
+    wider = wider.showing(reaching(row.interval))
+    if may_ship(wider) or not may_ship(row):
+        return wider
+    finding = f"One spell on treatment is bad enough to decide {row.name}. It may be an incident, or a stall."
+    step = "Find out what happened in it. If it was an incident, you can set it aside."
+    return replace(
+        wider,
+        checks=(Check("one_spell", "suspect", finding, step), *(c for c in row.checks if c.name != "launch")),
+    )

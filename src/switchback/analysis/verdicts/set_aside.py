@@ -1,0 +1,123 @@
+"""What setting aside the hours of an incident may do to a verdict.
+
+Whoever chooses the hours after seeing them can pick treatment's worst. So a verdict for shipping that only
+the set-aside gives must also stand without twice as many of treatment's best hours. As many would undo the
+shift, but cutting both tails also narrows the interval. `harmful` and `worse` are never cleared.
+"""
+
+from collections.abc import Callable, Collection, Iterator
+
+import numpy as np
+from msgspec.structs import replace
+
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.inputs.table import Flags, Floats, Integers, Table
+from switchback.analysis.report import SET_ASIDE, Answer, BothAnswers, Conclusion, MetricResult, Results
+from switchback.analysis.verdicts.guardrails import SHIPPABLE
+from switchback.analysis.verdicts.headline import amount, announced, signed
+from switchback.schedule.versions import History
+
+Judge = Callable[[Collection[int]], tuple[Results, Table]]
+"""The results without these pairs, and the table that they are from."""
+
+
+def with_set_asides(history: History, judge: Judge) -> Results:
+    whole, table = judge(())
+    first = table.first_block // 2
+    run, grid = set(range(first, first + table.pairs)), history.experiment
+    spans = [(each, run.intersection(each.pairs(grid))) for each in history.set_asides]
+    if not (spans := [(each, pairs) for each, pairs in spans if pairs]):
+        return whole
+    # Each step is judged, or a later set-aside could clear the harm that an earlier one uncovered.
+    answers, aside = [whole], set[int]()
+    for _, pairs in spans:
+        aside |= pairs
+        without, table = judge(aside)
+        answers.append(without)
+    found = without
+    notes = [
+        f"With every pair, the verdict is {described(whole)}.",
+        f"Without the {len(aside):,} set aside, of {table.pairs:,} pairs, it is {described(without)}.",
+    ]
+    against = [each for verdict in ("harmful", "worse") for each in answers[::-1] if each.verdict == verdict]
+    if against and against[0] is not without:
+        found = against[0]
+        notes.append(f"Setting hours aside never clears `{found.verdict}`, so that verdict stands.")
+    elif without.verdict in SHIPPABLE and whole.verdict != without.verdict:
+        chosen = [pairs for each, pairs in spans if not each.is_blind(grid)]
+        mirrored = without
+        if chosen:
+            mirrored = judge(aside | best_pairs(table, without, without.metrics[0], chosen))[0]
+        if mirrored.verdict != without.verdict:
+            found = _unconfirmed(without, mirrored)
+        else:
+            caveat = f"That is without the hours that were set aside. With them it is {whole.verdict}."
+            word = "This rests on the word of whoever set hours aside, that the change did no harm in them."
+            found = replace(
+                without, headline=f"{without.headline} {caveat}", reasons=(*without.reasons, word)
+            )
+    both = BothAnswers(tuple(sorted(aside)), _answer(whole), _answer(without))
+    notes += [SET_ASIDE + each.described(grid) for each, _ in spans]
+    return replace(found, set_aside=both, notes=(*found.notes, *notes))
+
+
+def _unconfirmed(without: Results, mirrored: Results) -> Results:
+    reason = (
+        "The hours were set aside after they could be seen. Without twice as many of treatment's best "
+        f"hours too, the verdict is {described(mirrored)}."
+    )
+    step = "Let the experiment run." if without.running else "Run a new experiment."
+    cause = "that rests on which hours were set aside"
+    primary, *guardrails = without.metrics
+    without = replace(without, metrics=(replace(primary, verdict="undecided"), *guardrails))
+    return announced(without, Conclusion("undecided", cause, (reason,), (step,)))
+
+
+def best_pairs(table: Table, found: Results, row: MetricResult, chosen: list[set[int]]) -> set[int]:
+    """For each choice, the two stretches of its length in which this row does most for the verdict.
+
+    Short pairs answer for short pairs, and held ones for held ones, since only those show what lasts.
+    """
+    measure, first = Measure(table, row.metric), table.first_block // 2
+    contrast, compared = measure.contrast, np.asarray(table.schedule.compared.any(axis=0))
+    left = contrast.without_arms(measure.values, measure.cells) * measure.counts * (2 * contrast.treated - 1)
+    raises = left.sum(axis=0).reshape(-1, 2).sum(axis=1)
+    towards_zero = row.primary and found.verdict != "better"
+    upwards = (row.effect or 0) < 0 if towards_zero else row.better == "higher"
+    favour = raises if upwards else -raises
+    free = np.asarray(contrast.seen.any(axis=0).reshape(-1, 2).any(axis=1))
+    best: set[int] = set()
+    for kind, length in _lengths(compared, [np.array(sorted(pairs)) - first for pairs in chosen]):
+        candidates = np.flatnonzero(free & (compared == kind))
+        taken = candidates[_best_stretch(favour[candidates], length)]
+        free[taken] = False
+        best.update((first + taken).tolist())
+    return best
+
+
+def _lengths(compared: Flags, chosen: list[Integers]) -> Iterator[tuple[bool, int]]:
+    for pairs in chosen * 2:
+        for kind in (True, False):
+            if length := int((compared[pairs] == kind).sum()):
+                yield kind, length
+
+
+def _best_stretch(favour: Floats, length: int) -> slice:
+    start = int(np.convolve(favour, np.ones(length), "valid").argmax()) if len(favour) > length else 0
+    return slice(start, start + length)
+
+
+def _answer(found: Results) -> Answer:
+    return Answer(found.verdict, found.effect, found.low, found.high)
+
+
+def described(found: Results) -> str:
+    if found.verdict == "withheld":
+        return "`withheld`"
+    if found.effect is None:
+        return f"`{found.verdict}`, with no numbers"
+    size = "+" * (found.effect > 0) + amount(found.effect, found.metrics[0].unit)
+    ends = (
+        "" if found.low is None or found.high is None else f" ({signed(found.low)} to {signed(found.high)})"
+    )
+    return f"`{found.verdict}`, with an effect of {size}{ends}"

@@ -1,0 +1,151 @@
+"""How suspended time reaches a verdict.
+
+Only treatment is ever suspended, and only when things are bad. Leaving that time out would hide every
+incident that fell on treatment, and keep every one that fell on control. So it counts under the scheduled
+arm, where an unrelated incident weighs on both arms alike. The harm that a suspension prevented is in no
+number, so harm that went with treatment stands in the way of shipping until it is explained.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from itertools import compress
+
+import numpy as np
+from msgspec.structs import replace
+
+from switchback.analysis.inputs.table import Flags
+from switchback.analysis.report import DO_NOT_SHIP, Conclusion, Results
+from switchback.clock import SECOND_US
+from switchback.ledger.histogram import bucket_of
+from switchback.ledger.seal import ExcludedSummary, MetricSummary, Seal
+from switchback.schedule.plan import KEPT, SLICES
+from switchback.schedule.versions import History
+from switchback.wire.stamp import Status
+
+LASTING_US = 3600 * SECOND_US
+"""The harm watch waits at least this long before it takes a harm for a lasting change."""
+_LOOK = "`switchback history` lists the suspensions, and `switchback blocks` shows the blocks around them."
+
+
+def as_scheduled(seal: Seal) -> Seal:
+    """With nothing excluded from the slices in which it was suspended."""
+    if not (suspended := seal.excluded.get(Status.SUSPENDED.label)):
+        return seal
+    moved = np.array(suspended) > 0
+
+    def part(values: Sequence[float], chosen: Flags) -> tuple[float, ...]:
+        return tuple((np.array(values) * chosen).tolist())
+
+    metrics = dict(seal.metrics)
+    for name, excluded in seal.excluded_metrics.items():
+        metrics[name] = _joined(metrics[name], excluded, moved)
+    return replace(
+        seal,
+        confirmed=tuple((seal.confirmed + np.sum(list(seal.excluded.values()), axis=0) * moved).tolist()),
+        excluded={why: left for why, counts in seal.excluded.items() if any(left := part(counts, ~moved))},
+        metrics=metrics,
+        excluded_metrics={
+            name: replace(
+                each, slice_counts=part(each.slice_counts, ~moved), slice_sums=part(each.slice_sums, ~moved)
+            )
+            for name, each in seal.excluded_metrics.items()
+        },
+    )
+
+
+def _joined(own: MetricSummary, excluded: ExcludedSummary, moved: Flags) -> MetricSummary:
+    """Excluded values have no histogram, so each slice's stand at their mean."""
+    counts, sums = list(own.slice_counts), list(own.slice_sums)
+    buckets = Counter(dict(zip(own.buckets, own.bucket_counts, strict=True)))
+    for index in compress(range(SLICES), moved):
+        count, total = excluded.slice_counts[index], excluded.slice_sums[index]
+        counts[index] += count
+        sums[index] += total
+        if count and KEPT.start <= index < KEPT.stop:
+            buckets[bucket_of(total / count)] += count
+    keys = tuple(sorted(buckets))
+    return replace(
+        own,
+        count=sum(counts[KEPT]),
+        sum=sum(sums[KEPT]),
+        buckets=keys,
+        bucket_counts=tuple(buckets[key] for key in keys),
+        slice_counts=tuple(counts),
+        slice_sums=tuple(sums),
+    )
+
+
+def touched(history: History, clusters: Sequence[str], blocks: range) -> Flags:
+    """By cluster and block: whether a suspension or a restore broke its time on treatment."""
+    flags, grid = np.zeros((len(clusters), len(blocks)), bool), history.experiment
+    for one in history.suspensions:
+        edges = grid.block_at(one.from_us), grid.blocks_before(one.until_us or history.end_us)
+        first, end = (max(edge - blocks.start, 0) for edge in edges)
+        flags[[one.covers(cluster) for cluster in clusters], first:end] = True
+    for row, cluster in enumerate(clusters):
+        for gap in (each for each in history.gaps if each.cause == "restore"):
+            edges = gap.first_blocks.get(cluster, gap.end_block), gap.end_block
+            flags[row, slice(*(max(edge - blocks.start, 0) for edge in edges))] = True
+    return flags
+
+
+def unhealed(history: History, since_us: int) -> tuple[str, ...]:
+    """The harms that got their treatment back since then, only because withdrawing it did not end them.
+
+    An unrelated change looks the same as lasting damage. So they hold up no verdict, which names them.
+    """
+    lasting = (
+        one
+        for one in history.bearing_suspensions
+        if (one.until_us or 0) >= max(one.from_us + LASTING_US, since_us)
+    )
+    return tuple(dict.fromkeys(one.why for one in lasting if one.recovered_us is None and not one.trip.lacks))
+
+
+def despite_suspicion(found: Results, history: History) -> Conclusion | None:
+    """What to say in place of a verdict that would clear treatment, or not tell of a suspension in force."""
+    in_force = [one for one in history.suspensions if one.until_us is None and found.running]
+    if in_force and found.verdict in ("better", "no_difference", "undecided"):
+        cause = f"treatment is suspended on {in_force[-1].where}, because {in_force[-1].why}"
+        remedy = in_force[-1].trip.outlook
+        steps = found.next_steps if found.verdict == "undecided" else ()
+        return Conclusion("undecided", cause, found.reasons, (_LOOK, *steps), remedy)
+    left_open = found.verdict == "undecided" and not found.running
+    if (one := history.suspicion()) is None or not (
+        left_open or found.verdict in ("better", "no_difference")
+    ):
+        return None
+    remedy = (
+        "It is settled once treatment has run for longer than that without harm, or the harm has come back. "
+        f"That takes traffic on {one.witness}."
+        if found.running
+        else "Find the cause, or run it again."
+    )
+    reason = f"Treatment was suspended on {one.where}, because {one}. Nothing has shown another cause."
+    return Conclusion("undecided", str(one), (reason, *found.reasons), (remedy, _LOOK), remedy)
+
+
+def with_open_harm_first(found: Results, history: History) -> Results:
+    """For a run that stopped with no verdict. Its numbers leave the harm out, so more are no cure."""
+    halted = history.halted_us is not None
+    if found.running or history.halted_itself or found.verdict not in ("undecided", "withheld"):
+        return found
+    if in_force := [one for one in history.suspensions if one.until_us is None and one.trip.lacks != "usual"]:
+        one, when = in_force[-1], " at the halt" if halted else " at its end"
+    elif halted and (suspect := history.suspicion()):
+        one, when = suspect, ""
+    else:
+        return found
+    headline = (
+        f"{DO_NOT_SHIP} Treatment may be harmful: it was suspended on {one.where}{when}, because {one}. "
+        f"The verdict is {found.verdict}, and any numbers here may leave that harm out."
+    )
+    step = "Find out whether the change caused that harm, before you test it again."
+    return replace(
+        found,
+        headline=headline,
+        next_steps=(step, _LOOK, *(found.next_steps if found.verdict == "withheld" else ())),
+        needed_pairs=None,
+        needed_us=None,
+        halted_in_harm=True,
+    )

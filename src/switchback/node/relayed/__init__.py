@@ -1,0 +1,1 @@
+"""A node that reports through the relay on its machine, and the protocol that both of them follow."""

@@ -1,0 +1,127 @@
+"""Nodes show whether all servers have come back from older disks. Nothing on those disks can.
+
+1. A Hello says which batches of its stream have had an Ack. If the log lacks one, the servers went on past
+   what they now have. That lost history may have sealed any block, and halted any experiment.
+2. It counts only if the node's latest grant is of this opening, and is later than the last rollback. A
+   restore, an `init` and a rollback that is known already all leave nodes ahead of the logs. A node whose
+   credential covers only some clusters must also show that Ack's signature, or it could end others' runs.
+3. Before that Hello is taken, every experiment is halted and the key `rollback` is written. So if this owner
+   fails, the next hears the same. From then on grants outrank those of the lost history.
+4. Given that key, each shard names its unsealed blocks up to then as lost, and seals none of them.
+5. A block that had all its reports needs no node to return. So a new owner does not seal one until some
+   node has returned, or has been waited for as long as for any report. If none returns, nothing can tell.
+"""
+
+import logging
+import secrets
+
+from blake3 import blake3
+from msgspec.structs import replace
+
+from switchback.ledger import lost, sealing
+from switchback.ledger.ledger import Ledger
+from switchback.ledger.shards import FIRST
+from switchback.server.catalog.catalog import ROLLED_BACK, Catalog
+from switchback.server.catalog.restore_state import REBUILD
+from switchback.server.ingest.errands import Errand, ErrandList, Stores
+from switchback.wire.messages import Hello
+
+_SIGNATURE_BYTES = 8
+
+log = logging.getLogger(__name__)
+
+
+class RollbackCheck:
+    def __init__(self, ledger: Ledger, catalog: Catalog, errands: ErrandList, server_token: str) -> None:
+        self._key = blake3(server_token.encode(), derive_key_context="switchback ack").digest()
+        self._ledger, self._catalog, self._errands = ledger, catalog, errands
+        self._log_end_us = ledger.state.at_us
+        self._awaits_return = True
+        self._noting: Errand[bool] | None = None
+        self._witnesses: set[str] = set()
+        """The streams for which it has noted one, so that none can do it twice."""
+        self._named: set[tuple[str, int]] = set()
+        """The experiments whose blocks it has begun to name as lost, each with the time of the rollback."""
+
+    def admits(self, hello: Hello, next_seq: int) -> bool:
+        """`next_seq` is the first batch of its stream that the log lacks."""
+        if self._shows_rollback(hello, next_seq):
+            if not (self._is_noting or hello.stream in self._witnesses):
+                self._note(hello)
+            return not self._is_noting
+        entry = self._ledger.state.roster.streams.get(hello.stream)
+        if entry and entry.born_us <= self._log_end_us and not hello.courier:
+            self._awaits_return = False
+        return True
+
+    def sign(self, hello: Hello, next_seq: int) -> bytes:
+        return self._signature(hello, next_seq, self._catalog.restoration.opening)
+
+    def holds_seals(self, blind_us: float) -> bool:
+        return self._is_noting or self._loses_blocks() or self._waits_for_a_node(blind_us)
+
+    @property
+    def _is_noting(self) -> bool:
+        return self._noting is not None and self._noting.result is None
+
+    def _signature(self, hello: Hello, next_seq: int, opening: int) -> bytes:
+        since = self._catalog.rollback.revisions_before
+        said = f"{hello.stream} {hello.role} {next_seq} {opening} {since} {hello.cluster}"
+        return blake3(said.encode(), key=self._key).digest(_SIGNATURE_BYTES)
+
+    def _shows_rollback(self, hello: Hello, next_seq: int) -> bool:
+        answered, catalog = hello.answered, self._catalog
+        if answered is None or answered.next_seq <= next_seq:
+            return False
+        is_ours = answered.opening == catalog.restoration.opening or catalog.restoration.backup == REBUILD
+        if not is_ours or answered.revision < catalog.rollback.revisions_before:
+            return False
+        # The key changes with the servers' token, so a signature is asked for only where it must be.
+        if (credential := catalog.access.identify(hello.token)) and credential.scope.is_whole:
+            return True
+        signature = self._signature(hello, answered.next_seq, answered.opening)
+        return secrets.compare_digest(answered.signature, signature)
+
+    def _note(self, hello: Hello) -> None:
+        known, witness = self._catalog.rollback, f"{hello.node} of {hello.cluster}"
+        log.error("%s, as %s shows, so every experiment ends", ROLLED_BACK, witness)
+
+        async def work(_: Stores) -> bool:
+            await self._catalog.note_rollback(known, witness)
+            return True
+
+        self._witnesses.add(hello.stream)
+        self._noting = self._errands.add(Errand("the note of a rollback", work, urgent=True))
+
+    def _loses_blocks(self) -> bool:
+        """Whether it still has some that the lost history may have sealed."""
+        rollback, histories, state = self._catalog.rollback, self._catalog.histories, self._ledger.state
+        if not rollback.experiments:
+            return False
+        names = {
+            plan.experiment
+            for plan in state.unsealed()
+            if plan.experiment in rollback.experiments and plan.start_us < rollback.at_us
+            if (history := histories.get(plan.experiment)) and plan.block < history.blocks
+        }
+        first_of = lost.first_unsealed if state.start == FIRST else lost.first_open
+        for name in sorted(names):
+            if (name, rollback.at_us) not in self._named:
+                self._named.add((name, rollback.at_us))
+                self._name_as_lost(name, first_of(self._ledger, name))
+        return bool(names)
+
+    def _name_as_lost(self, experiment: str, first_block: int) -> None:
+        async def work(_: Stores) -> bool:
+            await self._catalog.lose_to_rollback(experiment, self._ledger.state.cluster, first_block)
+            return True
+
+        self._errands.add(Errand("the naming of its lost blocks", work, urgent=True))
+
+    def _waits_for_a_node(self, blind_us: float) -> bool:
+        """A block that ends after the log does waits for every node anyway."""
+        if self._awaits_return:
+            state, end_us = self._ledger.state, self._log_end_us
+            ended = (replace(plan, end_us=end_us + 1) for plan in state.unsealed() if plan.end_us <= end_us)
+            self._awaits_return = any(any(sealing.awaited(state, plan, blind_us=blind_us)) for plan in ended)
+        return self._awaits_return

@@ -1,0 +1,69 @@
+"""A file that lists only its latency, over nodes that may also record `error` and `abandoned`."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from switchback.schedule.implied import IMPLIED, with_implied
+from switchback.schedule.plan import SLICES
+from switchback.schedule.versions import History
+from tests.analysis.test_results import answer
+from tests.analysis.worlds import experiment, recorded
+
+REQUESTS = SLICES, 200
+
+
+def judged(rates, records=lambda seal: True, seed=1, **changes):
+    """`rates` has each flag's share under control and under treatment. Treatment is a fifth faster."""
+    plan = with_implied(experiment(seed=seed, **changes), None)
+
+    def draw(random, seal):
+        values = {"latency_ms": random.normal(20 - 4 * seal.plan.arm, 2, REQUESTS)}
+        flags = {name: random.random(REQUESTS) < by_arm[seal.plan.arm] for name, by_arm in rates.items()}
+        unrecorded = {name: np.zeros((SLICES, 0)) for name in plan.metrics}
+        return unrecorded | values | (flags if records(seal) else {})
+
+    return answer(recorded(plan, draw), History.begin(plan))
+
+
+def names(found):
+    return [row.name for row in found.metrics]
+
+
+@pytest.mark.parametrize("name", IMPLIED)
+@pytest.mark.parametrize("rates", [(0, 0.3), (0.01, 0.03)])
+def test_a_treatment_that_fails_requests_is_harmful(name, rates):
+    found = judged(dict.fromkeys(IMPLIED, (0, 0)) | {name: rates})
+    assert found.verdict == "harmful" and name in found.headline
+
+
+@pytest.mark.parametrize("rate", [0, 0.0001, 0.01, 0.2])
+def test_a_sound_treatment_still_ships(rate):
+    found = judged(dict.fromkeys(IMPLIED, (rate, rate)))
+    assert (found.verdict, names(found)) == ("better", ["latency_ms", *IMPLIED])
+
+
+def test_a_run_that_never_records_them_reads_as_if_they_were_not_there():
+    found = judged({})
+    assert (found.verdict, names(found)) == ("better", ["latency_ms"])
+    assert not any(
+        name in text for name in IMPLIED for text in (found.headline, *found.reasons, *found.notes)
+    )
+
+
+@pytest.mark.parametrize(("rates", "verdict"), [((0.01, 0.01), "better"), ((0.01, 0.3), "harmful")])
+def test_they_guard_wherever_they_are_recorded(rates, verdict):
+    assert judged({"error": rates}, lambda seal: seal.cluster == "cache-01").verdict == verdict
+
+
+def test_a_middleware_that_was_tried_for_an_hour_withholds_nothing():
+    assert judged({"error": (0, 0)}, lambda seal: seal.plan.block == 7).verdict == "better"
+
+
+def test_errors_that_only_treatment_records_do_not_ship():
+    assert judged({"error": (1, 1)}, lambda seal: seal.plan.arm).verdict == "withheld"
+
+
+def test_a_file_can_turn_one_off():
+    plan = with_implied(replace(experiment(), unguarded=("abandoned",)), None)
+    assert list(plan.metrics) == ["latency_ms", "error"]

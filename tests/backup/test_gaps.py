@@ -1,0 +1,62 @@
+"""An experiment that goes on after some of its blocks were lost."""
+
+import pytest
+from msgspec.structs import replace
+
+from switchback.analysis.results import sealed_everywhere
+from switchback.errors import InputError
+from switchback.schedule import changes
+from switchback.schedule.grants import Schedule
+from switchback.schedule.versions import decode_history
+from switchback.server.halting.announcements import Announced
+from switchback.server.results.exposure import exposures
+from tests.backup.test_epoch import BLOCK_US, T0, history
+
+RESTORED_US, LATER_US = T0 + 100 * BLOCK_US, T0 + 200 * BLOCK_US + 1
+
+
+def stopped(blocks=1000):
+    return changes.end_by_restore(replace(history(blocks=blocks), horizon=60), {"a": 9, "b": 12}, RESTORED_US)
+
+
+def resumed(before, now_us=LATER_US):
+    return changes.resume({"e": before}, before, now_us, "me")
+
+
+def test_the_blocks_of_the_gap_are_never_planned_again():
+    after = resumed(stopped())
+    assert decode_history(after.encode()) == after == resumed(after) and after.state(LATER_US) == "running"
+    assert (after.lost_in("a"), after.lost_in("b")) == (((9, 202),), ((12, 202),))
+    assert [plan.block for plan in Schedule(after).plans("a", 8, T0 + 203 * BLOCK_US)] == [8, 202, 203]
+    assert Schedule(after).grant("a", LATER_US).expires_us > LATER_US
+    assert after.lost_pairs() == set(range(4, 101))
+
+
+@pytest.mark.parametrize(("sealed", "end"), [((9, 12), 202), ((205, 12), 202), ((205, 207), 204)])
+def test_results_do_not_wait_for_lost_blocks(sealed, end):
+    assert sealed_everywhere(resumed(stopped()), lambda cluster, _: sealed[cluster == "b"]) == end
+
+
+def test_it_waits_for_the_old_leases_and_needs_a_pair_to_run():
+    with pytest.raises(InputError, match="grants from before the restore"):
+        resumed(stopped(), stopped().leases_end_us - 1)
+    with pytest.raises(InputError, match="no pair of blocks left"):
+        resumed(stopped(blocks=202))
+
+
+def test_a_halt_from_before_the_restore_is_final():
+    before = changes.halt(replace(history(blocks=1000), horizon=60), T0 + 13 * BLOCK_US, "me")
+    with pytest.raises(InputError, match="which is final"):
+        resumed(changes.end_by_restore(before, {"a": 9, "b": 12}, RESTORED_US))
+
+
+def test_a_halt_of_a_restored_run_keeps_the_warning_of_lost_edits():
+    after = changes.halt(stopped(), RESTORED_US + 1, "me")
+    assert Schedule(after).grant("a", RESTORED_US).halted
+    (exposure,) = exposures(after, [], [], set(), after.leases_end_us + BLOCK_US)
+    assert "lost any edit" in exposure.text
+
+
+def test_a_halt_after_a_resume_is_announced():
+    told = Announced().after_halt(stopped(), RESTORED_US).after_halt(after := resumed(stopped()), LATER_US)
+    assert not told.halted and told.after_halt(changes.halt(after, LATER_US, "me"), LATER_US).halted

@@ -1,0 +1,66 @@
+"""Three real servers come back from older folders with no notes, as under the Helm chart."""
+
+import json
+import shutil
+
+import pyarrow.parquet as pq
+
+import switchback
+from switchback.cli.client import Client
+from tests.backup.test_restore import CLUSTERS, sealed_everywhere, seals, traffic
+from tests.creating import started
+from tests.waiting import until
+
+NAMES = "s1", "s2", "s3"
+
+
+def test_nodes_show_that_three_servers_are_on_older_folders(three_servers, cli, tmp_path):
+    def start_without_notes():
+        for name in NAMES:
+            install.bundle(name).had_data_file.unlink(missing_ok=True)
+        install.up()
+
+    def summary():
+        return Client().get("/v1/experiments/e")
+
+    install, data = three_servers, three_servers.folder / "data"
+    started(CLUSTERS, "hit", blocks=3600, control={"policy": "lru"}, treatment={"policy": "lfu"})
+    with traffic(tmp_path / "spool"):
+        sealed_everywhere("e", 1)
+        install.kill(*NAMES)
+        shutil.copytree(data, tmp_path / "snapshot")
+        start_without_notes()
+        sealed_everywhere("e", summary()["block"] + 1)
+        assert (summary()["state"], summary()["gaps"]) == ("running", [])
+
+        cli("halt", "e", check=False)  # Its exit status is about receipts.
+        assert summary()["state"] == "halted"
+        cli("backup", tmp_path / "backup")
+        published = seals("e")
+        install.kill(*NAMES)
+        shutil.rmtree(data)
+        (tmp_path / "snapshot").rename(data)
+        start_without_notes()
+        until(lambda: [gap["first_blocks"].keys() for gap in summary()["gaps"]] == [set(CLUSTERS)])
+        (gap,) = summary()["gaps"]
+        sealed_everywhere("e", gap["end_block"])
+
+    kept = {place: seal for place, seal in seals("e").items() if place[1] < gap["end_block"]}
+    assert kept.keys() == {(c, block) for c in CLUSTERS for block in range(gap["first_blocks"][c])}
+    assert kept.keys() < published.keys()
+    assert all(seal.digest == published[place].digest for place, seal in kept.items())
+    assert summary()["state"] == "halted"
+    with switchback.connect(cluster=CLUSTERS[0], spool_dir=tmp_path / "new") as newcomer:
+        assert newcomer.wait_ready(60) and newcomer.begin().arm("e") == "control"
+
+    for command in ["status"], ["history"], ["blocks", "e"]:
+        assert "came back from older disks" in " ".join(cli(*command, check=False).stdout.split())
+    assert json.loads(cli("results", "e", "--json").stdout)["verdict"] in ("undecided", "withheld")
+    cli("audit", "e")
+    cli("export", "e", tmp_path / "export")
+    rows = pq.read_table(tmp_path / "export" / "raw", columns=["cluster", "block", "reason"]).to_pylist()
+    lost = [row for row in rows if row["reason"] == "lost_block"]
+    assert lost and all(
+        gap["first_blocks"][row["cluster"]] <= row["block"] < gap["end_block"] for row in lost
+    )
+    assert "left alone" in cli("backup", tmp_path / "backup", check=False).stderr

@@ -1,0 +1,315 @@
+"""All servers come back, from older disks or from current ones, and the nodes show which."""
+
+import asyncio
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from switchback.clock import SECOND_US
+from switchback.metadata.audit_trail import ACTS
+from switchback.server.catalog.catalog import ROLLED_BACK
+from switchback.server.catalog.restore_state import ROLLBACK, Restoration
+from switchback.server.catalog.scope import Scope
+from switchback.server.ingest import limits
+from switchback.server.ingest.step import StepBuilder
+from switchback.server.results.rollback import of_rollback
+from tests.simulation.test_give_up import read_seals
+from tests.simulation.test_lossy_rebuilds import rebuilt, running
+from verification.simulation.loop import simulated
+from verification.simulation.network import LONGEST_DELAY_S
+
+
+def snapshot(world):
+    metadata = world.install.metadata
+    disks = [each.disk.snapshot() for each in world.install.machines.values()]
+    return disks, dict(metadata.entries), metadata.revision
+
+
+async def servers_die(world):
+    for machine in world.install.machines.values():
+        machine.server.process.kill()
+    await asyncio.sleep(max(5, LONGEST_DELAY_S + 1))  # No request of theirs is still on its way.
+
+
+def put_back(world, old):
+    disks, entries, world.install.metadata.revision = old
+    world.install.metadata.entries = dict(entries)
+    for machine, files in zip(world.install.machines.values(), disks, strict=True):
+        machine.disk.restore({pack: bytearray(file) for pack, file in files.items()})
+
+
+async def restart(world):
+    for machine in world.install.machines.values():
+        machine.start()
+    await world.started()
+
+
+async def rebuild(world):
+    await rebuilt(world, 0)
+
+
+either_way = pytest.mark.parametrize("come_back", [restart, rebuild])
+
+
+def history_of(world, name):
+    return next(each for each in world.histories() if each.name == name)
+
+
+def catalog_of(world):
+    return world.install.machines["s1"].server.core.catalog
+
+
+async def assert_ended_with_no_seal_changed(world, published):
+    (history,), seals = world.histories(), await read_seals(world)
+    assert [place for place, seal in published.items() if seals.get(place, seal) != seal] == []
+    assert published.keys() - seals.keys() and history.halt_reason == ROLLED_BACK
+    blocks = {(cluster, block) for cluster in history.clusters() for block in range(history.blocks)}
+    assert seals.keys() == {place for place in blocks if not history.is_lost(*place)}
+
+
+async def assert_ran_to_its_end(world):
+    (history,), seals = world.histories(), await read_seals(world)
+    assert seals.keys() == {("a", block) for block in range(60)}
+    assert (history.halted_us, history.gaps, world.install.metadata.read(ROLLBACK)) == (None, (), {})
+    return seals
+
+
+@either_way
+@pytest.mark.parametrize(("seed", "back_s", "split_streams"), [(1, 8, 100), (2, 2, 100), (3, 8, 2)])
+@simulated
+async def test_no_published_seal_changes_after_the_disks_were_rolled_back(
+    come_back, seed, back_s, split_streams, monkeypatch
+):
+    monkeypatch.setattr(limits, "SPLIT_STREAMS", split_streams)
+    world, _ = await running(seed)
+    old = snapshot(world)
+    await asyncio.sleep(back_s)
+    published = await read_seals(world)
+    await servers_die(world)
+    put_back(world, old)
+    await come_back(world)
+    await asyncio.sleep(60)
+    await assert_ended_with_no_seal_changed(world, published)
+
+
+@simulated
+async def test_one_witness_ends_the_runs_of_every_cluster_and_no_halt_is_undone():
+    world, _ = await running(1)
+    await world.users.write("create", world.experiment("beta", ["b", "c"], block_us=SECOND_US, blocks=600))
+    await asyncio.sleep(5)
+    old = snapshot(world)
+    await world.users.halt("beta")
+    await asyncio.sleep(8)
+    await servers_die(world)
+    put_back(world, old)
+    await restart(world)
+    await asyncio.sleep(10)
+    newcomer = world.node("b")
+    await asyncio.sleep(5)
+    assert [(each.name, each.halted) for each in newcomer.stream.link.grant.experiments] == [("beta", True)]
+    (gap,) = history_of(world, "beta").gaps
+    assert (gap.cause, gap.first_blocks.keys()) == ("rollback", {"b", "c"})
+    (act,) = world.install.metadata.read(ACTS).values()
+    assert b"as n00" in act.value and ROLLED_BACK in next(of_rollback(catalog_of(world))).text
+
+
+@simulated
+async def test_nodes_drop_a_run_of_the_lost_history_and_take_up_a_new_one():
+    world, _ = await running(1)
+    old = snapshot(world)
+    await world.users.write("create", world.experiment("lost", ["a"], blocks=600))
+    await asyncio.sleep(8)
+    world.install.metadata.revision += 10**6  # As after days.
+    await world.users.halt("alpha")
+    await asyncio.sleep(3)
+    await servers_die(world)
+    put_back(world, old)
+    await restart(world)
+    await asyncio.sleep(10)
+    await world.users.write("create", world.experiment("new", ["a"], blocks=600))
+    await asyncio.sleep(5)
+    for node in world.nodes:
+        assert {each.name for each in node.stream.link.grant.experiments if not each.halted} == {"new"}
+
+
+@simulated
+async def test_a_late_witness_ends_no_later_run_but_a_second_rollback_does():
+    async def roll_back_and_create(name):
+        await asyncio.sleep(8)
+        await servers_die(world)
+        heal = world.network.cut(("s",), (world.nodes[0].process.place,))
+        put_back(world, old)
+        await restart(world)
+        await asyncio.sleep(10)
+        assert history_of(world, "alpha").halt_reason == ROLLED_BACK
+        await world.users.write("create", world.experiment(name, ["a"], blocks=600))
+        assert not world.nodes[0].stream.link.connected
+        heal()
+        await asyncio.sleep(10)
+        assert world.nodes[0].stream.link.connected and history_of(world, name).halted_us is None
+
+    world, experiment = await running(1)
+    await world.users.write("edit", replace(experiment, blocks=600))
+    old = snapshot(world)
+    await roll_back_and_create("first")
+    await roll_back_and_create("second")
+
+
+@simulated
+async def test_a_node_that_claims_any_revision_is_taken_at_last():
+    world, _ = await running(1)
+    await servers_die(world)
+    progress = world.nodes[0].spool.progress
+    progress.answered_seq, progress.granted = progress.next_seq + 5, (progress.granted[0], 2**62)
+    await restart(world)
+    await asyncio.sleep(20)
+    assert len(world.install.metadata.read(ACTS)) == 1 and world.nodes[0].stream.link.connected
+
+
+@simulated
+async def test_a_team_s_node_shows_a_true_rollback(monkeypatch):
+    monkeypatch.setattr(Scope, "is_whole", False)
+    world, _ = await running(1)
+    old = snapshot(world)
+    await asyncio.sleep(8)
+    published = await read_seals(world)
+    await servers_die(world)
+    put_back(world, old)
+    await restart(world)
+    await asyncio.sleep(20)
+    await assert_ended_with_no_seal_changed(world, published)
+
+
+@simulated
+async def test_a_team_s_node_cannot_make_one_up(monkeypatch):
+    monkeypatch.setattr(Scope, "is_whole", False)
+    world, _ = await running(1)
+    await servers_die(world)
+    world.nodes[0].spool.progress.answered_seq += 5
+    await restart(world)
+    await asyncio.sleep(60)
+    await assert_ran_to_its_end(world)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@simulated
+async def test_a_start_of_all_servers_from_current_disks_ends_no_run(seed):
+    world, _ = await running(seed)
+    await servers_die(world)
+    for machine in world.install.machines.values():
+        machine.disk.lose_power()
+    await restart(world)
+    await asyncio.sleep(60)
+    assert not any(seal.missing for seal in (await assert_ran_to_its_end(world)).values())
+
+
+@simulated
+async def test_a_node_of_another_opening_is_no_witness():
+    world, _ = await running(1)
+    await servers_die(world)
+    progress = world.nodes[0].spool.progress
+    progress.answered_seq, progress.granted = progress.next_seq + 5, (progress.granted[0] + 1, 2**62)
+    await restart(world)
+    await asyncio.sleep(60)
+    await assert_ran_to_its_end(world)
+
+
+@either_way
+@pytest.mark.parametrize("place", [0, 1, 2])
+@simulated
+async def test_a_hole_in_a_spool_is_named_as_missing_and_costs_no_block(come_back, place):
+    world, _ = await running(1)
+    await servers_die(world)
+    spool = world.nodes[0].spool
+    spool.discard(list(spool.backlog.entries.values())[place])
+    await come_back(world)
+    await asyncio.sleep(60)
+    seals = await assert_ran_to_its_end(world)
+    assert {(span.node, span.reason) for seal in seals.values() for span in seal.missing} == {
+        ("n001", "lost")
+    }
+
+
+@either_way
+@pytest.mark.parametrize("whose", ["dead", "0.7.0"])
+@simulated
+async def test_a_spool_that_lacks_its_first_unanswered_batch_shows_no_rollback(come_back, whose):
+    world, experiment = await running(1)
+    await servers_die(world)
+    spool = (node := world.nodes[0]).spool
+    first, second, *_ = spool.backlog.entries.values()
+    if whose == "dead":
+        node.crash()
+        del node.folder.files[f"cuts-{second.file:010}"][: second.offset_bytes]
+        node.adopt()
+    else:
+        spool.discard(first)
+        spool.progress.granted = None  # So its Hello has only `unanswered_seq`, as that release's does.
+    await come_back(world)
+    await asyncio.sleep(60 + experiment.missing_after_us / SECOND_US)
+    await assert_ran_to_its_end(world)
+
+
+@either_way
+@simulated
+async def test_nodes_that_have_only_their_close_left_to_send_show_a_rollback(come_back, monkeypatch):
+    world, _ = await running(1)
+    old = snapshot(world)
+    await asyncio.sleep(8)
+    published = await read_seals(world)
+    with monkeypatch.context() as patch:
+        patch.setattr(StepBuilder, "_close", lambda *_: None)
+        for node in world.nodes:
+            node.close(None)
+        await asyncio.sleep(1)
+        await servers_die(world)
+    assert not any(node.spool.backlog.entries for node in world.nodes)
+    put_back(world, old)
+    await come_back(world)
+    await asyncio.sleep(60)
+    await assert_ended_with_no_seal_changed(world, published)
+    assert all(node.finished for node in world.nodes)
+
+
+@either_way
+@simulated
+async def test_the_spools_of_dead_nodes_show_a_rollback_though_they_still_have_the_batches(come_back):
+    world, experiment = await running(1)
+    old = snapshot(world)
+    await asyncio.sleep(5)
+    world.nodes[0].close(None)
+    await asyncio.sleep(8)
+    published = await read_seals(world)
+    await servers_die(world)
+    put_back(world, old)
+    for node in world.nodes[1:]:
+        node.crash()
+        node.adopt()
+    await come_back(world)
+    await asyncio.sleep(60 + experiment.missing_after_us / SECOND_US)
+    await assert_ended_with_no_seal_changed(world, published)
+    assert all(node.finished for node in world.nodes)
+
+
+@simulated
+async def test_a_block_that_had_all_its_reports_waits_for_a_node_to_return():
+    world, _ = await running(1)
+    old, before = snapshot(world), await read_seals(world)
+    await asyncio.sleep(8)
+    published = await read_seals(world)
+    await servers_die(world)
+    put_back(world, old)
+    heal = world.network.cut(("s",), ("a/",))
+    await restart(world)
+    await asyncio.sleep(30)
+    assert not any(node.stream.link.connected for node in world.nodes)
+    assert (await read_seals(world)).keys() <= before.keys()
+    heal()
+    await asyncio.sleep(60)
+    await assert_ended_with_no_seal_changed(world, published)
+
+
+def test_the_key_restore_stays_short_enough_to_be_found_on_a_disk():
+    longest = Restoration(done=True, backup=16 * "f", at_us=2**62, revisions_before=2**62, apart=True)
+    assert len(msgspec.msgpack.encode(longest)) < 128

@@ -1,0 +1,65 @@
+"""Home regions: who may own a shard and what `status` says. On made-up heartbeats."""
+
+from collections import Counter
+
+import pytest
+
+from switchback.api.status import ServerStatus
+from switchback.server.results.survey import of_homes
+from tests.server.test_assigner import Servers
+
+EU = {"s1", "s2", "s3"}
+
+
+@pytest.fixture
+def servers():
+    """The clusters of eu are far more work than its servers' share."""
+    streams = {f"eu-{n}": 3000 for n in range(20)} | {"eu-0/80": 3000} | {f"other-{n}": 5 for n in range(20)}
+    servers = Servers(9, 2, streams)
+    zones = (f"{region}/{zone}" for region in ("eu", "us", "ap") for zone in "abc")
+    servers.zones = dict(zip(servers.names, zones, strict=True))
+    servers.run()
+    servers.homes = {"eu": ("eu-*",)}
+    return servers
+
+
+def owning(servers, prefix):
+    return {owner.partition("/")[0] for s, owner in servers.assignment.owners.items() if s.startswith(prefix)}
+
+
+def test_shards_go_home_at_once_and_neither_load_nor_a_death_takes_them_out(servers):
+    assert owning(servers, "eu") > EU
+    servers.run(1)
+    assert owning(servers, "eu") == EU and servers.assignment.owner("eu-new").server in EU
+    assert not any(servers.run(120)[60:]) and owning(servers, "eu") == EU
+    servers.down = {"s2"}
+    servers.run(60)
+    assert owning(servers, "eu") == {"s1", "s3"}
+
+
+def test_shards_wait_for_their_home_while_all_others_move(servers):
+    servers.run()
+    servers.down = set(EU)
+    servers.run()
+    assert servers.assignment.owners_of("eu-0") == {"eu-0": None, "eu-0/80": None}
+    assert servers.assignment.owner("eu-new") is None and not owning(servers, "other") & EU
+    seen = [ServerStatus(name=name, up=name not in EU, dir="", pids=[]) for name in servers.names]
+    assert "at home in eu acknowledge and seal nothing" in of_homes(servers.assignment, seen)[0].text
+    servers.down = set()
+    servers.run(1)
+    assert all(servers.assignment.owner(shard).server in EU for shard in servers.streams if "eu" in shard)
+
+
+def test_a_region_whose_servers_are_removed_is_no_home(servers):
+    servers.run()
+    servers.names.remove("s3")
+    servers.run(120)
+    assert owning(servers, "eu") - EU
+    assert not servers.assignment.home_of("eu-0")
+
+
+def test_the_first_region_that_covers_a_cluster_is_its_home(servers):
+    servers.homes = {"us": ("eu-1", "other-1*"), "eu": ("*",)}
+    servers.run(1)
+    clusters = {shard.partition("/")[0] for shard in servers.streams}
+    assert Counter(map(servers.assignment.home_of, clusters)) == {"us": 12, "eu": 28}

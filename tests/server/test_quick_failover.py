@@ -1,0 +1,99 @@
+"""What is seen is acted on at once: a process that has ended, and a halt."""
+
+import asyncio
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from switchback.clock import SECOND_US
+from switchback.node.link.dialer import SCATTER_S, Dialer
+from switchback.server.catalog.scope import Scope
+from switchback.server.http import status
+from switchback.server.placement.health import DOWN_AFTER_US, OVERDUE_US, Health, HealthMonitor
+from switchback.server.placement.heartbeat import Heartbeat
+from switchback.server.results.reach import unheard_in
+from switchback.wire.calling import Caller
+from tests.server.clients import started
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
+
+
+async def found_dead_after_us(strike):
+    """Since its last heartbeat."""
+    world = await started(3)
+    await asyncio.sleep(5)
+    victim, witness, _ = (machine.server for machine in world.install.machines.values())
+    beat_us = true_us() - victim.core.health.silent_us()
+    strike(victim.process)
+    while witness.core.membership.servers["s1"].live:
+        await asyncio.sleep(0.01)
+    return true_us() - beat_us
+
+
+@simulated
+async def test_a_server_whose_port_refuses_is_dead_once_its_heartbeat_is_overdue():
+    assert OVERDUE_US <= await found_dead_after_us(lambda process: process.kill()) < DOWN_AFTER_US
+
+
+@simulated
+async def test_a_server_that_is_only_silent_is_given_longer():
+    assert await found_dead_after_us(lambda process: process.pause()) >= DOWN_AFTER_US
+
+
+def test_a_heartbeat_stands_still_only_from_when_it_was_read():
+    """Between regions, the read of all heartbeats can come long after the reader's own."""
+    health = HealthMonitor(SimpleNamespace(monotonic_us=lambda: now_us), 2)
+    beat = Heartbeat(name="far", api_url="", ingest_address="", pid=0, data_dir="", able=True)
+    verdicts = []
+    for sent_ms, read_ms in (0, 1500), (1600, 1700), (2100, 2200), (3600, 3700):
+        now_us = sent_ms * 1000 + 1
+        health.heartbeat_written(now_us)
+        now_us = read_ms * 1000
+        health.saw({"far": (beat, 7)}, None)
+        verdicts.append(health.of_server("far"))
+    assert verdicts == [Health.UP, Health.UP, Health.UP, Health.DOWN]
+
+
+@pytest.mark.parametrize("seed", range(5))
+@simulated
+async def test_a_node_whose_batch_waits_does_not_sit_out_a_large_fleet_s_time_between_calls(seed):
+    async def connect(address, call):
+        return address
+
+    dialer, began_us = Dialer(["s1", "s2"], connect, Random(seed), Caller), true_us()
+    dialer.set_redial(20)
+    dialer.welcomed(["s1", "s2"])
+    dialer.scatter_briefly()
+    await dialer.connect()
+    assert true_us() - began_us <= SCATTER_S * SECOND_US
+
+
+@simulated
+async def test_idle_nodes_show_within_seconds_that_a_halt_has_reached_them():
+    world = await started(3)
+    await world.users.write("create", world.experiment("alpha", ["cache"], block_us=1200 * SECOND_US))
+    for _ in range(8):
+        world.node("cache", rate=0.001)
+    await asyncio.sleep(15)
+    server = world.install.owner("cache").server
+    halt, shard = await server.core.catalog.halt("alpha"), server.shards["cache"]
+    assert unheard_in(shard.state, halt, halt.halted_us, lambda _: ()).count == 8
+    await asyncio.sleep(4.3)
+    assert unheard_in(shard.state, halt, halt.halted_us, lambda _: ()).count == 0
+
+
+@simulated
+async def test_a_server_reads_a_halt_before_it_says_what_that_has_left_on_treatment(monkeypatch):
+    world = await started(3)
+    await world.users.write("create", world.experiment("alpha", ["cache"], block_us=1200 * SECOND_US))
+    await asyncio.sleep(5)
+    first, second, _ = (machine.server.core for machine in world.install.machines.values())
+    monkeypatch.setattr(status, "get", lambda _, handler: handler)
+    monkeypatch.setattr(status, "caller", lambda _: SimpleNamespace(scope=Scope()))
+    monkeypatch.setattr(status, "exposures_of", lambda _, history, __: history)
+    *_, exposure = status.routes(second, SimpleNamespace(reports=AsyncMock(return_value=[])), None)
+    halt = await first.catalog.halt("alpha")
+    assert second.catalog.history("alpha").halted_us is None
+    assert (await exposure(SimpleNamespace(match_info={"name": "alpha"}))).halted_us == halt.halted_us
