@@ -49,6 +49,7 @@ Backups of formats 1 to 5 were made once by their own releases, and restored: th
 
 The parts `rebuild` and `homes`, and the launch in `candidates`, use only commands that are closed. They stay in history at bd0dd2e5. The simulation still rebuilds, and has homes.
 The part `upgrade` could not pass as parked: it allowed an error of 5% of a negative gain. It now takes the gain's size.
+Nodes of 0.5.0 report no crash, for which 0.7.0 withholds a verdict. So where they stay to the end, the check demands that, for just their clusters, and the same effect.
 
 ## Tests that were changed or removed
 

@@ -22,6 +22,8 @@ GAIN = -100
 """What the treatment of `halted` adds to each value."""
 ROLLING_FROM, NODES_STAY_FROM = 3, 4
 """The first formats whose servers, and whose nodes, can work beside today's servers."""
+DEATHS_FROM = 5
+"""The first whose nodes report a crash. With earlier ones that stay to the end, the verdict is withheld."""
 BOOT = """
 import switchback
 from switchback.deploy.install import Install
@@ -96,6 +98,8 @@ class Upgrade(Stage):
             self.diary.note("before", experiment=each.name, **answers)
         self.servers.python = Path(sys.executable)
         leaving = CLUSTERS[:1] if self.old_format >= NODES_STAY_FROM else CLUSTERS
+        if NODES_STAY_FROM <= self.old_format < DEATHS_FROM:
+            self.diary.note("blind", clusters=CLUSTERS[1:])
         for cluster in leaving:
             self.leave_spools(cluster)
         names = self.random.sample(self.servers.names, len(self.servers.names))
@@ -152,6 +156,10 @@ def upgrades(r: Record) -> Findings:
         ):  # `edits` has that.
             yield f"{name} has other arms"
     results = r.final[HALTED.name]["results"]
-    error = min(results["high"] - results["low"], 0.05 * -GAIN) if results["verdict"] == "better" else 0
+    is_due = results["verdict"] == "better"
+    for blind in r.of("blind"):
+        why = f"withheld because nobody would have seen a crash in {', '.join(blind['clusters'])}."
+        is_due = why in results["headline"]
+    error = min(results["high"] - results["low"], 0.05 * -GAIN) if is_due else 0
     if not (error and abs(results["effect"] - GAIN) < error):
         yield f"a gain of {GAIN} gave: {results['headline']} {results['reasons']}"
