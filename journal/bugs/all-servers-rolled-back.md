@@ -36,6 +36,11 @@ Without the higher revisions, nodes refuse the halt itself, since their last gra
 - A revocation is still undone. `status` says to repeat it.
 - A team's node cannot show a rollback across a change of the servers' token, which is the key of the signatures, nor a second one to the same snapshot.
 
+## What went wrong on the way
+
+The hold first waited for any stream that was born before the log's end. One that joined only afterwards never counted as returning, and its batches were held back until blocks sealed, so none did.
+The simulation's seed 382 showed it. The hold now waits only for the streams that the log had.
+
 ## Tests
 
 `tests/backup/test_rollback.py` in the simulation, with its healthy twins: a restart from current disks, a hole in a live or dead spool, an old node, a node of another opening, and a team's node that lies.

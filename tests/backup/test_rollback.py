@@ -1,19 +1,24 @@
 """All servers come back, from older disks or from current ones, and the nodes show which."""
 
 import asyncio
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
+from switchback.ledger.records import Mark
 from switchback.metadata.audit_trail import ACTS
 from switchback.server.catalog.catalog import ROLLED_BACK
-from switchback.server.catalog.restore_state import ROLLBACK, Restoration
+from switchback.server.catalog.restore_state import ROLLBACK, Restoration, Rollback
 from switchback.server.catalog.scope import Scope
 from switchback.server.ingest import limits
+from switchback.server.ingest.errands import ErrandList
+from switchback.server.ingest.rollback import RollbackCheck
 from switchback.server.ingest.step import StepBuilder
 from switchback.server.results.rollback import of_rollback
+from tests.ledger.driver import Driver
 from tests.simulation.test_give_up import read_seals
 from tests.simulation.test_lossy_rebuilds import rebuilt, running
 from verification.simulation.loop import simulated
@@ -313,3 +318,19 @@ async def test_a_block_that_had_all_its_reports_waits_for_a_node_to_return():
 def test_the_key_restore_stays_short_enough_to_be_found_on_a_disk():
     longest = Restoration(done=True, backup=16 * "f", at_us=2**62, revisions_before=2**62, apart=True)
     assert len(msgspec.msgpack.encode(longest)) < 128
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_only_the_streams_that_the_log_had_are_waited_for(returns):
+    driver, catalog = Driver(), Mock(rollback=Rollback())
+    driver.open(0)
+    driver.join("old")
+    driver.at(61).send("old", 60)
+    check = RollbackCheck(driver.ledger, catalog, ErrandList(), "")
+    driver.at(70).join("new", born=30)
+    assert check.admits(Mock(stream="new", answered=None, courier=False), 0) and check.holds_seals(0)
+    if returns:
+        assert check.admits(Mock(stream="old", answered=None, courier=False), 1)
+    else:
+        driver.apply(Mark("old", gone=True, by="operator"))
+    assert not check.holds_seals(0)

@@ -36,7 +36,8 @@ class RollbackCheck:
         self._key = blake3(server_token.encode(), derive_key_context="switchback ack").digest()
         self._ledger, self._catalog, self._errands = ledger, catalog, errands
         self._log_end_us = ledger.state.at_us
-        self._awaits_return = True
+        self._awaited = set(ledger.state.roster.streams)
+        """The streams that its log had, until one returns. One that joins later was not away."""
         self._noting: Errand[bool] | None = None
         self._witnesses: set[str] = set()
         """The streams for which it has noted one, so that none can do it twice."""
@@ -49,9 +50,8 @@ class RollbackCheck:
             if not (self._is_noting or hello.stream in self._witnesses):
                 self._note(hello)
             return not self._is_noting
-        entry = self._ledger.state.roster.streams.get(hello.stream)
-        if entry and entry.born_us <= self._log_end_us and not hello.courier:
-            self._awaits_return = False
+        if hello.stream in self._awaited and not hello.courier:
+            self._awaited.clear()
         return True
 
     def sign(self, hello: Hello, next_seq: int) -> bytes:
@@ -120,8 +120,10 @@ class RollbackCheck:
 
     def _waits_for_a_node(self, blind_us: float) -> bool:
         """A block that ends after the log does waits for every node anyway."""
-        if self._awaits_return:
+        if self._awaited:
             state, end_us = self._ledger.state, self._log_end_us
             ended = (replace(plan, end_us=end_us + 1) for plan in state.unsealed() if plan.end_us <= end_us)
-            self._awaits_return = any(any(sealing.awaited(state, plan, blind_us=blind_us)) for plan in ended)
-        return self._awaits_return
+            streams = (each for plan in ended for each in sealing.awaited(state, plan, blind_us=blind_us))
+            if self._awaited.isdisjoint(streams):
+                self._awaited.clear()
+        return bool(self._awaited)
