@@ -19,8 +19,8 @@ def owing_for_cut_short(
     owed = PendingRestore()
     for experiment in grant.experiments:
         if experiment.halted and max(experiment.start_us, last.at_us if last else 0) < (grant.opening or 0):
-            for control, treatment in (run.settings for run in experiment.runs):
-                changed = {name for name in among(settings, treatment) if treatment[name] != control[name]}
-                owed = owed.adding(among(changed, control), [treatment])
+            for control, *others in (run.settings for run in experiment.runs):
+                changed = {name for arm in others for name in arm if arm[name] != control.get(name)}
+                owed = owed.adding(among(changed.intersection(settings), control), others)
     both = state.pending.merged(owed.keeping(owed.control.keys() - state.pending.control.keys()))
     return state.inheriting(both, both.movable - state.pending.movable) if owed else state
