@@ -1,5 +1,7 @@
 """A series that an SDK has merged at its limit counts only where its lost labels are not needed."""
 
+import math
+
 import pytest
 from opentelemetry.exporter.otlp.proto.common.metrics_encoder import encode_metrics
 from opentelemetry.sdk.metrics import MeterProvider
@@ -8,7 +10,7 @@ from opentelemetry.sdk.metrics.export import InMemoryMetricReader
 from switchback.agent.preview import previews
 from switchback.agent.series.otlp import by_source, exports_of
 from switchback.wire.series import SeriesRule
-from tests.agent.series.meters import ERROR, Bench, counter, gauge, ratio, rules
+from tests.agent.series.meters import ERROR, Bench, S, counter, gauge, ratio, rules
 
 MERGED = 'otel_metric_overflow="true"'
 
@@ -98,3 +100,10 @@ def test_a_lost_attribute_is_not_taken_from_the_resource():
         points = ((-900, at_s, at_s, each) for each in ({"job": "mail"}, {"otel.metric.overflow": "true"}))
         bench.export(counter("asked_total", *points), **{"service.name": "shop"})
     assert bench.settle().included("mail") == (0, 0) and bench.named("mail") == [(0, 10)]
+
+
+def test_the_count_of_a_cost_that_needs_a_lost_label_is_invalid_and_named_while_the_overflow_grows():
+    rule = SeriesRule("n", "", 'asked_total{code="200"}', 1.0, None, counter="added", spread_us=S)
+    bench = served(rule, "scraped", lambda at_s: min(max(at_s - 30, 0), 20))
+    assert bench.included("n")[1] == pytest.approx(700) and bench.named("n") == [(30, 50)]
+    assert any(map(math.isnan, bench.values["n"][0]))

@@ -69,7 +69,7 @@ class Columns:
         self.invalid, errors = {}, defaultdict[tuple[str, str], float](float)
         for series, point in increases:
             for rule, is_per, suffix, labels, factor, is_sure in counting(rules, series, point):
-                if rule.spread_us or (suffix and point.buckets is None):  # The counter x has no x_count.
+                if suffix and point.buckets is None:  # The counter x has no x_count.
                     continue
                 # A histogram with no suffix stands for its sum above the line, and its count below.
                 counts = point.buckets is not None and (suffix == "_count" or (is_per and not suffix))
@@ -77,6 +77,8 @@ class Columns:
                     self.invalid[rule.metric] = f"{series.name} {OVERFLOWED}"
                 elif point.buckets and not counts and math.isfinite(point.total):
                     errors[rule.metric, series.name] += self._checked.error(rule.metric, series.name, point)
+                if rule.spread_us:  # `spread` makes its measurements.
+                    continue
                 each = sums[rule][labels]
                 if rule.per:
                     value = point.count if counts else point.total

@@ -55,10 +55,10 @@ def _counts(increases: Iterable[Increase], stamps: Stamps) -> dict[tuple[int, in
     counts: dict[tuple[int, int, SeriesRule], float] = defaultdict(float)
     for series, point, from_us, _, low_us, _ in increases if stamps.spreads else ():
         uses = counting(stamps.rules_at(low_us), series, point)
-        for rule, _, suffix, *_ in uses or counting(stamps.rules_at(from_us), series, point):
+        for rule, _, suffix, *_, is_sure in uses or counting(stamps.rules_at(from_us), series, point):
             value = point.total if suffix == "_sum" else point.count
             if rule.spread_us and not (suffix and point.buckets is None) and math.isfinite(value):
-                counts[from_us, low_us, rule] += value
+                counts[from_us, low_us, rule] += value if is_sure or not value else math.nan
     return counts
 
 
