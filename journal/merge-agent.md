@@ -14,6 +14,8 @@
 - **Slow writes.** A Kubernetes reading says whether it is converging, so it sets `tells`. Without that, each undone rollout would have waited out all of
   `--converges-within`. It ignores `interrupted`, since control goes through the same API server as the reading that hangs.
 - **A change of a cache's `detail` is told at once,** as in 0.7.0. The parked work told only whether there was one.
+- **Two more clean merges were broken.** After a restore, the agent unpacked a version's settings as two arms, and so died beside candidates.
+  And the count of a cost took an overflow series for one that matched.
 
 ## The central store and 0.7.0's rules for names
 
@@ -34,4 +36,7 @@ Reading it beside `series/levels.py` showed two more faults. A gauge was not con
 | The parked work's forms of `test_what_users_see.py`, `test_halt_reach.py`, `test_true_settings.py`, `test_deployments.py`, `test_whose_debt.py`, `test_late_writes.py` and `test_cut_off_primary.py` | 0.7.0's are kept. The parked ones had longer patience, a longer lease, a sleep, or no automatic halt. |
 | The parked work's tests of `RosterEntry.halted`, in `test_after_halt.py` | Removed with that field. 0.7.0's tests of receipts replace them. |
 | `test_an_operator_that_sends_several_calls_every_ten_seconds_leaves_enough_for_a_verdict` | 0.7.0's expected failure did arithmetic on vouches. The parked work's form takes the same bursts to a verdict, and passes. |
+| `test_only_what_was_read_before_the_halt_was_undone_stays_excluded` | It asks the same of each arm, since suspensions are now by arm. |
+| `test_a_change_that_is_undone_in_the_middle_of_a_reading_is_not_missed` | Its stand-in asks `INFO` for the sections that the agent asks for. |
+| `kubernetes/shop.py` | It leaves out the chart's certificate, as it already did the port that needs it. |
 | Three expected failures in `series/test_copies.py` | Plain tests now. That of two providers asks that they be named, which was one of the two outcomes that it allowed. |

@@ -69,7 +69,7 @@ def test_one_call_between_two_like_readings_hides_nothing_and_two_may(cache, val
 
 def test_a_change_that_is_undone_in_the_middle_of_a_reading_is_not_missed(cache, valkey, monkeypatch):
     def one_by_one(pipeline, **_):
-        info = cache.client.info("server", "stats", "replication", "commandstats")
+        info = cache.client.info(*pipeline.command_stack[0][0][1:])
         cache.client.config_set("maxmemory-policy", LRU)
         return info, cache.client.config_get(*pipeline.command_stack[1][0][1:])
 

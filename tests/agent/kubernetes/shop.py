@@ -93,7 +93,7 @@ class Shop:
         return [
             each
             for each in pod["containers"][0]["args"]
-            if not each.startswith(("agent", "--state", "--monitor"))
+            if not each.startswith(("agent", "--state", "--monitor", "--certificate", "--key"))
         ]
 
     def target(self, ref="deployment/fares", used_by=(), timeout_s=30, **settings):
