@@ -75,6 +75,7 @@ FILES = (
     "tests/storage/test_s3_rules.py",
     "tests/storage/test_segment_contract.py",
     "tests/test_get_tool.py",
+    "tests/test_getting_started.py",
     "tests/test_readme.py",
     "tests/test_start_up.py",
 )
