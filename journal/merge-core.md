@@ -63,7 +63,7 @@ Nodes of 0.5.0 report no crash, for which 0.7.0 withholds a verdict. So where th
 | `test_homes.py` | The refusals of the closed command are gone with it. The other cases ask the assignment. |
 | `test_five_servers_keep_their_promises_while_a_home_is_destroyed` | The same five servers lose the same region, with no home, so no row is excused. |
 | `test_idle_nodes_show_within_seconds_that_a_halt_has_reached_them` | It asks for 0.7.0's receipts, within the same 4.3 s. All eight are owed at the halt. |
-| `test_writes_leave_a_member_that_is_slow_though_it_answers_in_time`, `test_rounds.py`, `test_stray_clocks.py` | Only their stand-ins changed. |
+| `test_writes_leave_a_member_that_is_slow_though_it_answers_in_time`, `test_rounds.py`, `test_stray_clocks.py`, `test_vouching_check.py` | Only their stand-ins changed. |
 | `test_long_stops.py`, `test_split_live.py` | As in 0.7.0. The parked work had eased both. |
 | `test_a_block_that_was_opened_in_format_5_seals_as_it_did_then` | The later block has format 7. |
 | `test_one_process.py`; the toy run of `benchmarks.jetstream`; the rebuild in `backup_growth` | Gone with the benchmark; it needs NATS; the command is closed |
@@ -75,3 +75,8 @@ Nodes of 0.5.0 report no crash, for which 0.7.0 withholds a verdict. So where th
 
 Seed 275 of the simulation found a row that was excluded for a clock that was right. An adopter cut a dead node's last rows as soon as it had an Ack, with a time of ±1.1 s from an earlier
 connection. It has no grant, so it knows no kept windows, and doubts every row. 0.7.0 has the same rule, and its seeds missed it. The adopter now waits for the next Pong.
+
+## Implied guardrails took the room of open blocks
+
+An owner holds a stream back once the open blocks could come to `OPEN_SUMMARIES` metrics. The two implied guardrails counted, recorded or not, so a backlog sealed in steps of half the size.
+`test_bounds.py` and seed 70 showed it. Those two now count only while some open block has them. Replay does not depend on this.

@@ -18,6 +18,7 @@ def record(on_control_s, row_s, tally):
     row |= {"time": row_s * SECOND, "tally": TALLIES.index(tally)}
     stored = {"e": {key: np.array([value]) for key, value in row.items()}}
     schedule = {"start_us": 0, "block_us": 5 * SECOND, "arms": dict.fromkeys(CLUSTERS, "TC")}
+    schedule["versions"] = [{"first_block": 0, "experiment": {}}]
     nodes = {3: {"cache": True, "vouches": True, "cluster": CLUSTERS[0]}}
     return Record([], nodes, sent, stored, {"e": {"schedule": schedule}}, {}, {}, {})
 

@@ -1,6 +1,6 @@
 """Loads what the clients wrote down and what the servers exported."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -29,7 +29,7 @@ class Record:
     rosters: dict[tuple[str, str, int], set[str]]
     gone: dict[tuple[str, str, int], set[str]]
     died: dict[tuple[str, str, int], list[Event]]
-    jobs: dict[int, Columns]  # By the node that started them, and then by index.
+    jobs: dict[int, Columns] = field(default_factory=dict)  # By the node that started them, then by index.
 
     def of(self, kind: str) -> list[Event]:
         return [event for event in self.events if event["kind"] == kind]

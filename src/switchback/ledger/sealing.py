@@ -32,6 +32,7 @@ from switchback.ledger.roster import RosterEntry
 from switchback.ledger.shards import FIRST
 from switchback.ledger.state import State
 from switchback.schedule.experiment import DEFAULT_MISSING_AFTER_US, Experiment
+from switchback.schedule.implied import IMPLIED
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History
 from switchback.timing import (
@@ -138,9 +139,13 @@ def gone(
 
 
 def open_until_us(state: State, summaries: int) -> int | None:
-    """The end of the block at which the open blocks come to that many metrics. None if they do not."""
+    """The end of the block at which the open blocks come to that many metrics. None if they do not.
+
+    An implied guardrail takes no room while no open block has it.
+    """
+    absent = [name for name in IMPLIED if not any(name in tally.metrics for tally in state.tallies)]
     for tally in sorted(state.tallies, key=lambda tally: tally.plan.end_us):
-        if (summaries := summaries - tally.plan.summaries) < 0:
+        if (summaries := summaries - tally.plan.summaries(without=absent)) < 0:
             return tally.plan.end_us
     return None
 
