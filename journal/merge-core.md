@@ -80,3 +80,18 @@ connection. It has no grant, so it knows no kept windows, and doubts every row. 
 
 An owner holds a stream back once the open blocks could come to `OPEN_SUMMARIES` metrics. The two implied guardrails counted, recorded or not, so a backlog sealed in steps of half the size.
 `test_bounds.py` and seed 70 showed it. Those two now count only while some open block has them. Replay does not depend on this.
+
+## What the merged servers cost
+
+Three servers took 2 million measurements a second from 3,000 real nodes in 40 clusters. The two releases ran by turns, on a 32-core virtual machine with a busy host. Cost is in CPU-seconds per million.
+
+| Code | Values kept to 0.1% | Exact values |
+|---|---|---|
+| The merge | 0.164, 0.188, 0.186 | |
+| 0.7.0, by turns with it | 0.284, 0.234, 0.281 | |
+| Earlier, on a quieter host: the parked work | 0.113, 0.123, 0.125 (8a58ebf4) | 0.163, 0.153, 0.154 (a660370b) |
+| 0.5.0, by turns with that | 0.328, 0.184, 0.183 | |
+| The first working version, 4c2c752 | | 0.651, 0.506, 0.501 |
+
+We expected about 0.14 against 0.225, or 62%. The medians give 66%, and both releases cost more than expected, so 0.14 itself was not shown.
+In the merge's last run the fleet shed 1.2% of its load in its first 15 s, and the run took 30 s longer. Nobody traced that.
