@@ -170,7 +170,7 @@ def fates(r: Record, names: list[str]) -> tuple[Array, Array]:
         s = r.stored[name]
         late[s["sent"][s["late"]]] = True
         if name != HALTED.name:
-            due = (r.sent["returned"] < ends_us[name] - TIME_ERROR_US) | (stored_us < ends_us[name])
+            due = (r.sent["returned"] < ends_us[name]) | (stored_us < ends_us[name])
             absent |= due & (np.bincount(s["sent"], minlength=len(absent)) == 0)
     return absent, late
 
@@ -387,7 +387,6 @@ def nothing_partial(r: Record) -> Findings:
         times = r.sent["finished"].copy()
         times[s["sent"]] = s["time"]
         lacking &= times < max(seal["end_us"] for seal in final["blocks"]) - TIME_ERROR_US
-        lacking &= times > final["schedule"]["start_us"] + FLEET_ERROR_US
         slack = np.full(len(times), TIME_ERROR_US)
         slack[s["sent"]] = 0  # A late measurement's time is known exactly.
         speaker = np.zeros(
