@@ -17,7 +17,6 @@ import msgspec
 from switchback.cli.client import Client
 from switchback.clock import SECOND_US, Interval
 from switchback.deploy.install import Install
-from switchback.errors import UnavailableError
 from switchback.ledger.shards import cluster_of
 from switchback.ledger.tally import Tally
 from switchback.log.chain import Head, read_heads, read_ledger, read_tail
@@ -65,15 +64,13 @@ async def stores(install: Install) -> AsyncIterator[Stores]:
 
 
 async def create_in_the_past(install: Install, files: Iterable[str]) -> None:
-    """They all have one start."""
-    waiting = [parse_experiment(text.encode(), "benchmark").experiment for text in files]
-    then_us = waiting[0].start_us - 10 * SECOND_US
-    async with stores(install) as (meta, _), asyncio.timeout(60 + len(waiting)):
-        catalog = Catalog(meta, partial(Interval, then_us, then_us))
-        while waiting:
-            with contextlib.suppress(UnavailableError):
-                await catalog.create(waiting[0])
-                del waiting[0]
+    async with stores(install) as (meta, _):
+        for text in files:
+            experiment = parse_experiment(text.encode(), "benchmark").experiment
+            then_us = experiment.start_us - 10 * SECOND_US
+            catalog = Catalog(meta, partial(Interval, then_us, then_us))
+            await catalog.refresh()
+            await catalog.create(experiment)
 
 
 async def open_blocks(install: Install) -> list[OpenBlock]:

@@ -49,7 +49,7 @@ TOYS = {
     "series": "--seconds 10 --only 'scrape 1 x'",
     "short_lived": "--seconds 1",
     "stored_bytes": "--kind precision --servers 1 --nodes 2 --seconds 1",
-    "stores": f"{LOAD} --seconds 8 --settle 1 --rounds 1 --s3-only",
+    "stores": f"{LOAD} --settle 1 --rounds 1 --s3-only",
     "suspensions": "meltdown --seconds 0",
     "valkey_cluster": "--servers 3 --block 2",
     "watch_look": "--experiments 2 --clusters 4 --looks 2",

@@ -74,7 +74,7 @@ async def test_a_halt_reaches_a_node_whose_owner_is_stopped():
 
 @pytest.mark.parametrize(
     ("door_knows", "quiet_s"),
-    [(True, 1.5), (False, 0.3), missed(False, 3, "by then its server is found to be down")],
+    [(True, 1.5), (False, 0.3), (False, 1.5), missed(False, 3, "by then its server is found to be down")],
 )
 @simulated
 async def test_a_halt_costs_a_node_one_message_until_its_next_ack(door_knows, quiet_s):
