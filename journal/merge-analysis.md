@@ -80,3 +80,21 @@ Daily releases made late shapes certain too, at ten standard errors, because a s
 | `test_a_clear_effect_in_a_short_run_outlasts_the_false_alarms_...` | Parked. Of its 300 runs, one may be withheld, and only by `traffic`, whose rule is 0.7.0's. No check for carry-over may withhold any, as before. |
 | `test_a_history_that_cannot_show_the_noise_of_holds_is_refused` | The same histories are refused. The message asks for 3d8h and not 4d, since a hold is now shorter. |
 | Two expected failures, of one more death among dozens and of a numerator that is renamed back | Their inputs are in `test_unseen_clauses.py`, where the first line names what the run could not see. |
+
+## Tests that the parked work had eased
+
+A model reviewer compared the tests with 0.7.0's. Where the new estimator cannot meet the old demand, that demand is now a strict expected failure.
+
+| Test | 0.7.0 | Now |
+|---|---|---|
+| One declared day, in `test_launch.py` | The interval ends below 2.5. | It ends at 3.4. Expected failure: `test_one_declared_day_bounds_a_loss_within_a_quarter`. |
+| `test_some_answer_goes_as_far_as_any_way_to_settle` | 96% of the move | 96% again. A wait of seven hours has 95.5%, and is an expected failure. |
+| A noisy guardrail, seed 1, in `test_rule.py` | It ships. | It is `undecided`. Expected failure: `test_a_noisy_guardrail_that_is_unharmed_lets_a_gain_ship`. |
+| A lull of ten hours, beside three of nine on control | Withheld | It ships, and the old demand is an expected failure. |
+| An uncounted fleet that idles at random | Withheld | It ships. The old case asserted a fault, which an expected failure of 0.7.0 named. |
+| `test_a_leak_that_a_restart_cuts_short_is_not_shipped` | `undecided` | Pinned for each case again. The leak that lasts to hour 77 of 78 is `worse`, which is true. |
+| Three tests of hangs in `test_untreated.py` | With format 4's seals, hangs in both arms ship. | Withheld, since such seals cannot tell them from a cold start that hides treatment's. With later seals they ship. |
+| The calibration's targets in `launch.py` and `mishaps.py` | | All are back, and the method reports the misses. |
+
+`test_bound.py`, `test_launch.py` and `test_rule.py` run without the wait for rare harm, so that they still test the rest of the rule at early looks. Users get no verdict for shipping
+before day 11, which `test_lasting.py` tests.

@@ -30,14 +30,23 @@ SHAPES = {
 }
 
 
-@pytest.mark.parametrize("shape", SHAPES)
-def test_some_answer_goes_as_far_as_any_way_to_settle(shape):
+BETWEEN_TWO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It lies between two shapes.")
+
+
+@pytest.mark.parametrize(
+    ("shape", "least"),
+    [
+        *(pytest.param(shape, 0.96e-4, marks=[BETWEEN_TWO] * (shape == "a wait")) for shape in SHAPES),
+        ("a wait", 0.95e-4),
+    ],
+)
+def test_some_answer_goes_as_far_as_any_way_to_settle(shape, least):
     """The move is far too small to be clear, so it goes straight through the weights that the noise chose."""
     launch = Launch(measure := Measure(World().table(plan(4)), "latency_ms"))
     move = 1e-4 * SHAPES[shape](GAIN.schedule.arms[0] * 1.0)
     before, after = (launch.holds_of(launch.fleet.of(measure.values) + each)[0].now for each in (0, move))
     furthest = max(new.value - old.value for old, new in zip(before.answers, after.answers, strict=True))
-    assert not after.moved and 0.95e-4 < furthest < 1.25e-4
+    assert not after.moved and least < furthest < 1.25e-4
 
 
 @pytest.mark.parametrize("se", [0.1, 0.3, 0.65, 2])
@@ -92,8 +101,11 @@ def leaking(lasts, restart):
 @pytest.mark.parametrize(("lasts", "restart"), [(30, 53), (30, 77), (36, 44), (36, 60), (45, 50), (45, 68)])
 def test_a_leak_that_a_restart_cuts_short_is_not_shipped(lasts, restart):
     found = analyze(adding(GAIN, lambda arms, share: 3 * leaking(lasts, restart)))
-    assert found.verdict in ("undecided", "worse") and found.high > 1
-    assert found.verdict == "worse" or "late in a hold" in found.reasons[0]
+    assert found.high > 1
+    if restart == 77:  # It leaks until the last of the hold's 78 hours, as one with no restart would.
+        assert found.verdict == "worse"
+    else:
+        assert found.verdict == "undecided" and "late in a hold" in found.reasons[0]
 
 
 def test_a_leak_that_a_restart_cuts_short_does_not_clear_a_guardrail():

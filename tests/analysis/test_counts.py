@@ -219,10 +219,19 @@ def lulls_in_control(*lengths):
     return load
 
 
+LIKE_A_HABIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Idling at random looks alike.")
+
+
 @pytest.mark.parametrize("sign", [{"counts": False}, {"unrecorded": 1}], ids=["uncounted", "stray-errors"])
 @pytest.mark.parametrize(
     ("lengths", "ships"),
-    [((10, 6, 4), True), ((9, 9, 9), True), ((2, 2, 2), False), ((20, 2, 2), False), ((20,), False)],
+    [
+        ((10, 6, 4), True),
+        pytest.param((9, 9, 9), False, marks=LIKE_A_HABIT),
+        ((2, 2, 2), False),
+        ((20, 2, 2), False),
+        ((20,), False),
+    ],
     ids=["as-long", "nearly-as-long", "far-shorter", "an-incident-and-dips", "an-incident"],
 )
 def test_a_lull_in_a_hold_is_idle_if_control_has_the_like(lengths, ships, sign):

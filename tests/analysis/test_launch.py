@@ -132,9 +132,18 @@ def test_carry_over_in_the_busiest_cluster_alone_is_weighed_by_its_traffic():
     assert found.verdict != "better" and found.effect > 0 and found.low < 8 * 0.234 - 1 < found.high
 
 
-def test_a_declared_time_longer_than_the_washout_is_allowed_for_sooner():
+def after_one_declared_day():
     table = World(noise=0.1).table(plan(days=1, settles_within_us=2 * HOUR_US))
-    found = analyze(adding(table, lambda arms, share: 3 * lagged(arms, 0.5)))
+    return analyze(adding(table, lambda arms, share: 3 * lagged(arms, 0.5)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It covers the least known way to settle.")
+def test_one_declared_day_bounds_a_loss_within_a_quarter():
+    assert after_one_declared_day().high < 2.5
+
+
+def test_a_declared_time_longer_than_the_washout_is_allowed_for_sooner():
+    found = after_one_declared_day()
     assert found.verdict == "worse" and found.low < 2 < found.high < 3.5
     assert found.effect == pytest.approx(2, rel=0.1)
 

@@ -98,6 +98,12 @@ def test_nothing_allows_a_launch_until_the_longest_hold_has_ended(margin, verdic
     assert verdicts.listed(verdict, after.headline).tone == verdict
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its noise leans to late harm by chance.")
+def test_a_noisy_guardrail_that_is_unharmed_lets_a_gain_ship():
+    found = analyze(with_errors(1, noise=0.5))
+    assert (found.verdict, found.metrics[1].guard) == ("better", "bounded")
+
+
 def test_with_no_margin_the_first_line_names_the_harm_that_is_left_open():
     """About one such guardrail in ten leans to late harm by chance, and leaves its run undecided."""
     runs = [analyze(with_errors(1, noise=0.5, seed=seed)) for seed in range(1, 21)]

@@ -267,12 +267,6 @@ LEAKS: dict[str, Change] = {
     "steady": changes.steady_leak,
     "restarted": changes.restarted_leak,
 }
-WITHIN_CLUSTERS = (
-    *("autoscaler", "autoscaler-3%", "sluggish-autoscaler", "cautious-autoscaler", "big-clusters-autoscale"),
-    *("biggest-cluster-autoscales", "slow-cache", "emptied-cache", "hourly-job", "costly-flip", "late-step"),
-    *("daily-stalls", "rare-stalls"),
-)
-"""These act on nothing shared, as whoever chooses the matched coin says."""
 GUARDED = {
     "late-errors": _gain(3, errors=changes.late_errors),
     "steady-guardrail-creeps": _gain(5, errors=partial(changes.creeping, 0.06), error_noise=0.13),
@@ -291,8 +285,7 @@ CASES = [
         for fleet in _FLEETS
     ),
     *(misleading(name, from_file=True) for name in MISLEADING),
-    *(misleading(name, coin="mixed") for name in MISLEADING),
-    *(misleading(name, name in WITHIN_CLUSTERS, coin="matched") for name in MISLEADING),
+    *(misleading(name, coin=coin) for name in MISLEADING for coin in ("mixed", "matched")),
     *(misleading(name, False, settles_within_us=_TWO_MINUTES_US) for name in MISLEADING),
     *(leak(name, **fleet) for name in LEAKS for fleet in _FLEETS),
     *(taken_back(**fleet) for fleet in _FLEETS),
@@ -300,12 +293,12 @@ CASES = [
     *(case(coin="matched", **fleet) for case in (nothing, taken_back) for fleet in _FLEETS),
     *(leak(name, coin="matched") for name in LEAKS),
     *(nothing(noise="noon", **fleet) for fleet in _FLEETS),
-    sound("2%-gain", _gain(2), 0.82),
-    sound("1%-gain", _gain(1), 0.41),
-    sound("1%-gain", _gain(1, from_file=True), 0.41),
+    sound("2%-gain", _gain(2), 0.85),
+    sound("1%-gain", _gain(1), 0.55),
+    sound("1%-gain", _gain(1, from_file=True), 0.55),
     sound("1%-gain", _gain(1, settles_within_us=_TWO_MINUTES_US), 0.8),
     *(sound("1%-gain", _gain(1, noise=kind), 0.55, False) for kind in NOISES),
-    sound("2%-gain-busy", _gain(2, outages=True, busy=True), 0.7, hours=24 * DAYS),
+    sound("2%-gain-busy", _gain(2, outages=True, busy=True), 0.85, hours=24 * DAYS),
     sound("warming-1%-gain", Setting(partial(changes.warming_gain, 0.01), coin="matched"), 0.9),
     *(sound(f"{size}%-gain", _gain(size, coin="mixed"), 0.55, False) for size in (1, 2)),
     *(sound(f"{size}%-gain", _gain(size, **fleet), 0.85, False) for size in (1, 2) for fleet in _FLEETS[1:]),

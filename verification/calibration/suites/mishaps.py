@@ -134,8 +134,8 @@ def _false_verdicts(outcomes: Sequence[tuple[str, set[str]]]) -> list[Figure]:
 
 CASES = [
     case(Mishaps("0%-everything", 0, KINDS, deploys=True, guardrails=True)),
-    case(Mishaps("2%-everything", 0.02, KINDS, 0.002, deploys=True, guardrails=True, least=0.7)),
-    case(Mishaps("1%-everything", 0.01, KINDS, 0.002, deploys=True, guardrails=True)),
-    case(Mishaps("2%-fewer-retries", 0.02, fewer_retries=0.002, least=0.82)),
-    *(case(Mishaps(f"1%-outages-{kind.name}", 0.01, (kind,))) for kind in KINDS),
+    case(Mishaps("2%-everything", 0.02, KINDS, 0.002, deploys=True, guardrails=True, least=0.85)),
+    case(Mishaps("1%-everything", 0.01, KINDS, 0.002, deploys=True, guardrails=True, least=0.55)),
+    case(Mishaps("2%-fewer-retries", 0.02, fewer_retries=0.002, least=0.85)),
+    *(case(Mishaps(f"1%-outages-{kind.name}", 0.01, (kind,), least=0.55)) for kind in KINDS),
 ]
