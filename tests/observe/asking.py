@@ -51,7 +51,7 @@ class Api:
 class DescribedApi(Api):
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.document = json.loads(self.answer("GET", "/openapi.json")[2])
+        self.document = json.loads(self.send("GET", "/openapi.json")[2])
         OpenAPIV31SpecValidator(self.document).validate()
         self.operations = {(m.upper(), path) for path, item in self.document["paths"].items() for m in item}
         self.succeeded = set()

@@ -85,9 +85,6 @@ def test_create_refuses_what_cannot_fit_and_forecasts_what_does(one_server, cli,
         (tmp_path / "e.toml").write_text(f'{head}\nprimary = "m0"\n{fields}\n[metrics]\n{metrics}')
         return cli("create", tmp_path / "e.toml", *options, check=False)
 
-    def status():
-        return json.loads(cli("status", "--json").stdout)
-
     def serve():
         while not stop.wait(0.05):
             for _ in range(100):
@@ -101,14 +98,14 @@ def test_create_refuses_what_cannot_fit_and_forecasts_what_does(one_server, cli,
     serving.start()
     try:
         until(lambda: time.monotonic() > began_s + 3 and node.stats().acknowledged > 1000)
-        disk = until(lambda: status()["disk"])  # It has none if the owner is a second late.
+        disk = json.loads(cli("status", "--json").stdout)["disk"]
         assert 600 < disk["bytes_per_day"] / 86400 / disk["measurements_per_s"] < 750
         refused = create("huge", "730d")
         assert refused.returncode == 1 and "would not fit" in refused.stderr
         assert all(way in refused.stderr for way in ("precision", "keep_raw", "duration", "--force"))
         assert "there is room for" in create("small", "2h").stdout
         assert "would be full at" in create("huge", "730d", "--force").stdout
-        until(lambda: any("would be full" in each for each in status()["problems"]))
+        assert any("would be full" in each for each in json.loads(cli("status", "--json").stdout)["problems"])
     finally:
         stop.set()
         serving.join()

@@ -11,7 +11,6 @@ import pytest
 from playwright.sync_api import expect
 
 import switchback
-from switchback.cli.client import Client
 from switchback.schedule.experiment import Metric
 from tests.waiting import until
 from tests.web.served import only_chromium, planned, sign_in, until_shown
@@ -90,10 +89,7 @@ def test_an_experiment_that_cannot_give_a_verdict_or_halted_itself_needs_attenti
         planned("healthy", ["a"], 5)
         said_by_both(page, cli, "misspelt is running, but cannot give a verdict. Fix the recording.")
         said_by_both(page, cli, "withheld is running, but cannot give a verdict. Do not ship")
-        said_by_both(page, cli, "tripped halted itself: ")
-        by_watch = Client().get("/v1/experiments/tripped")["trip"]  # A verdict may beat its random probes.
-        cause = "error" if by_watch else "its verdict was `harmful`"
-        said_by_both(page, cli, f"tripped halted itself: {cause}")
+        said_by_both(page, cli, "tripped halted itself: error")
         expect(page.locator(".experiments li").last).to_contain_text("healthy")
     finally:
         stop.set()
