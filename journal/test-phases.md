@@ -32,3 +32,17 @@ Phases remove starvation, and no race. [The four tests that failed CI](steady-te
 
 The tool must not wake a process that the test itself has stopped meanwhile. Linux leaves a second SIGSTOP pending on a stopped process, so the tool looks for that before it sends SIGCONT.
 It does not find servers that a `switchback up` command has left behind, since those are no descendants.
+
+## Times
+
+The first whole run took 26 minutes on 32 cores, with its set-up. 0.7.0's took 19, with a seventh fewer cases.
+
+| Phase | Cases | Workers | Time | Longest case |
+|---|---|---|---|---|
+| On the CPU | 7,286 | 32 | 7:53 | 248 s |
+| On the wall clock | 1,969 | 18 | 15:31 | 199 s |
+
+The second phase kept about 55% of the CPU busy, at a load of 17 to 30. More workers would bring starvation back, so it keeps 18.
+None of that run's 23 failures was by chance. One was the guard's: a test whose program had been absent when the lists were made.
+
+Both phases ended on a few long cases, with idle workers. The list of the longest was short, and the old code placed the nth of them n cases into its worker's share. Both are mended.

@@ -1,6 +1,7 @@
 """Real installs for any test. Each fixture's value is a ready `switchback.deploy.install.Install`."""
 
 import gc
+import itertools
 import os
 import socket
 import subprocess
@@ -25,17 +26,34 @@ settings.load_profile("untimed")
 # Dozens of servers share this machine, so none may take all its cores for its own.
 os.environ.setdefault(CORES_VARIABLE, "2")
 LONGEST = (
-    "tests/scenarios/test_scenarios.py",
-    "tests/agent/series/test_central_example.py",
-    "tests/agent/kubernetes/test_example.py",
-    "tests/simulation/test_long_storms.py::test_the_simulation_finds_a_missing_bound",
-    "tests/simulation/test_planted_bugs.py::test_the_checker_finds[promise 2",
-    "tests/scenarios/test_promise_check.py",
+    "tests/simulation/test_long_storms.py",
+    "tests/calibration/test_targets.py::test_a_case_meets_its_targets[power/4c-60/30-",
+    "tests/calibration/test_targets.py::test_carry_over_in_the_fleets",
+    "tests/calibration/test_targets.py::test_a_small_gain",
     "tests/analysis/test_power.py::test_a_plan_has_at_most",
     "tests/halting/test_culprit.py::test_only_the_culprit",
     "tests/halting/test_near_a_limit.py::test_errors_that_hover",
+    "tests/halting/test_slow_harm.py::test_harm_that_heals_slowly_is_halted_among",
+    "tests/simulation/test_crowd.py::test_it_finds_the_storm",
+    "tests/simulation/test_planted_bugs.py::test_the_checker_finds[promise 2",
+    "tests/simulation/test_races.py::test_the_checker_finds[a_lone_wall_clock",
+    "tests/simulation/test_seeds.py::test_a_seed_is_one_history",
+    "tests/agent/kubernetes/test_example.py",
+    "tests/agent/series/test_central_example.py",
+    "tests/agent/test_crashes.py::test_the_manual_s_first_recipe",
+    "tests/agent/test_example.py",
+    "tests/backup/test_s3.py::test_a_backup_needs_nothing",
+    "tests/backup/test_s3.py::test_a_restore_s_retention",
+    "tests/deploy/test_changes.py::test_running_servers_with_every_copy",
+    "tests/deploy/test_changes.py::test_two_dead_servers",
     "tests/halting/test_a_hundred_experiments.py",
+    "tests/relay/test_example.py",
+    "tests/reports/test_expired.py::test_raw_measurements_expire",
+    "tests/scenarios/test_promise_check.py",
+    "tests/scenarios/test_scenarios.py",
+    "tests/server/test_split_live.py::test_every_command",
 )
+"""Those that take about a minute or more. `make pytest` prints the slowest."""
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -54,11 +72,12 @@ def pytest_collection_finish() -> None:
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     """Start the longest tests of this phase first. Each worker begins with one slice of this list."""
     longest = [item for item in items if item.nodeid.startswith(LONGEST)]
-    workers = getattr(config, "workerinput", {}).get("workercount", 1)
-    places = sorted(len(items) * (number % workers) // workers for number in range(len(longest)))
-    items[:] = [item for item in items if item not in longest]
-    for number, (place, item) in enumerate(zip(places, longest, strict=True)):
-        items.insert(place + number, item)
+    others = (item for item in items if not item.nodeid.startswith(LONGEST))
+    workers, ordered = getattr(config, "workerinput", {}).get("workercount", 1), []
+    for worker in range(workers):
+        size, first = (len(items) - len(ordered)) // (workers - worker), longest[worker::workers]
+        ordered += [*first, *itertools.islice(others, max(0, size - len(first)))]
+    items[:] = [*ordered, *others]
 
 
 @pytest.fixture(scope="module", autouse=True)
