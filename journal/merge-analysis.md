@@ -62,7 +62,7 @@ Daily releases made late shapes certain too, at ten standard errors, because a s
 | Subject | Kept |
 |---|---|
 | A large loss beside contamination | 0.7.0: withheld, and it halts. The parked work said `worse`. |
-| Lulls like control's | The parked habit, which never excuses a lull with more deaths or unrecorded requests than control had, as in 0.7.0. |
+| Lulls like control's | 0.7.0's rule. The parked one excused a lull four times its habit, and so shipped a silence that 0.7.0 withheld. Its test by shifts of the schedule stays. |
 | Deaths after each flip | Both tests: by moment, and by shifts of the schedule. A central store's vanishings have the first too. |
 
 0.7.0's check of traffic stays as it is. With no histograms it excuses almost no shortfall, so 0.2% fewer retries withheld 8 of 40 gains of 1%, against 7 on 0.7.0 and none on the parked work.
@@ -90,8 +90,8 @@ A model reviewer compared the tests with 0.7.0's. Where the new estimator cannot
 | One declared day, in `test_launch.py` | The interval ends below 2.5. | It ends at 3.4. Expected failure: `test_one_declared_day_bounds_a_loss_within_a_quarter`. |
 | `test_some_answer_goes_as_far_as_any_way_to_settle` | 96% of the move | 96% again. A wait of seven hours has 95.5%, and is an expected failure. |
 | A noisy guardrail, seed 1, in `test_rule.py` | It ships. | It is `undecided`. Expected failure: `test_a_noisy_guardrail_that_is_unharmed_lets_a_gain_ship`. |
-| A lull of ten hours, beside three of nine on control | Withheld | It ships, and the old demand is an expected failure. |
-| An uncounted fleet that idles at random | Withheld | It ships. The old case asserted a fault, which an expected failure of 0.7.0 named. |
+| A lull of ten hours, beside three of nine on control | Withheld | Withheld again. |
+| An uncounted fleet that idles at random | Withheld | Withheld again, as the price of that. The parked `test_a_fleet_that_idles_at_random_may_do_so_late_in_a_hold` gave way to 0.7.0's case, and 0.7.0's expected failure is back. |
 | `test_a_leak_that_a_restart_cuts_short_is_not_shipped` | `undecided` | Pinned for each case again. The leak that lasts to hour 77 of 78 is `worse`, which is true. |
 | Three tests of hangs in `test_untreated.py` | With format 4's seals, hangs in both arms ship. | Withheld, since such seals cannot tell them from a cold start that hides treatment's. With later seals they ship. |
 | The calibration's targets in `launch.py` and `mishaps.py` | | All are back, and the method reports the misses. |

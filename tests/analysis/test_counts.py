@@ -219,15 +219,12 @@ def lulls_in_control(*lengths):
     return load
 
 
-LIKE_A_HABIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Idling at random looks alike.")
-
-
 @pytest.mark.parametrize("sign", [{"counts": False}, {"unrecorded": 1}], ids=["uncounted", "stray-errors"])
 @pytest.mark.parametrize(
     ("lengths", "ships"),
     [
         ((10, 6, 4), True),
-        pytest.param((9, 9, 9), False, marks=LIKE_A_HABIT),
+        ((9, 9, 9), False),
         ((2, 2, 2), False),
         ((20, 2, 2), False),
         ((20,), False),
@@ -265,18 +262,13 @@ def test_a_cluster_that_serves_nothing_more_once_a_hold_is_long_has_not_come_thr
     [
         np.where(HOURS >= 312, 0.7, 1),
         np.where(HOURS >= 288, 0.6, np.random.default_rng(1).lognormal(0, 0.15, 14).repeat(24)),
+        np.where((np.random.default_rng(1).random(84) < 0.2).repeat(4) | (LULL < 1), 0, 1),
     ],
-    ids=["holiday", "daily-steps"],
+    ids=["holiday", "daily-steps", "idles-at-random"],
 )
 def test_uneven_traffic_withholds_only_a_run_whose_requests_are_not_counted(load):
     assert held(load) == SHIPPED
     assert held(load, counts=False) == ("withheld", {"silent_holds"})
-
-
-@pytest.mark.parametrize("counts", [True, False])
-def test_a_fleet_that_idles_at_random_may_do_so_late_in_a_hold(counts):
-    load = np.where((np.random.default_rng(1).random(84) < 0.2).repeat(4) | (LULL < 1), 0, 1)
-    assert held(load, counts=counts) == SHIPPED
 
 
 def test_one_node_that_does_not_count_its_requests_leaves_its_cluster_uncounted():

@@ -22,7 +22,6 @@ from switchback.analysis.checks.stays import (
     stays,
     time_before,
     unsurvived,
-    window_of,
 )
 from switchback.analysis.checks.usual import usual_counts
 from switchback.analysis.estimates.measure import Measure
@@ -34,9 +33,6 @@ LULL = 0.25
 """Of the usual measurements."""
 USUAL_DEATHS = 0.995
 """Of a cluster's blocks, with none counted under treatment. So one in a hundred of control's has more."""
-HABIT_LULLS, HABIT_TIMES = 4, 4
-"""A cluster with so many lulls may have one in a hold that is so many times as long as under control,
-and longer by up to a window of `stays`."""
 TIMES = 48
 """So many times on treatment are tried as the one at which silences begin."""
 QUIET_COUNT = 10
@@ -88,10 +84,8 @@ class _Silence(NamedTuple):
     failed: Flags
     idle: Flags
     alive: Flags
-    lulls: Flags
-    """Of the failed blocks, those that no seal names as lost."""
-    troubled: Flags
-    """Of the lulls, those that came with more deaths or unrecorded requests than control ever had."""
+    like_control: Flags
+    """Of the failed blocks, the lulls that control has the like of."""
     lengths: Integers
     """Of the stretch of failed blocks that each is in."""
 
@@ -102,14 +96,6 @@ class _Silence(NamedTuple):
             self.stay, self.idle | self.failed, self.alive
         )
 
-    @property
-    def habit(self) -> int:
-        """The length of lull that it has under control too. One or two incidents make no habit."""
-        numbers = _numbers(self.lulls)
-        lengths = np.bincount(numbers, self.lulls, minlength=HABIT_LULLS)
-        onsets = self.lulls & (self.stay == 0) & ~np.append(False, self.lulls[:-1])
-        return int(min(lengths[numbers[onsets]].max(initial=0), np.sort(lengths)[-HABIT_LULLS]))
-
 
 def _silence(measure: Measure, row: int, outages: Outages, stay: Integers, unexplained: Flags) -> _Silence:
     table, counts = measure.table, measure.counts[row]
@@ -118,23 +104,23 @@ def _silence(measure: Measure, row: int, outages: Outages, stay: Integers, unexp
     lulls, busy = _lulls(table, counts, stay, lost)
     idle = _idle(measure, row, lulls, unexplained) & ~lost
     failed = (lost | lulls) & known & ~idle
-    alive, troubled = known & ~lost & ~lulls, _after(lulls, _beyond_control(table, row))
-    return _Silence(stay, failed, idle, alive, failed & ~lost, troubled, _lengths(failed, busy))
+    like = _like_control(failed & ~lost, busy, table.schedule.arms[row] == Arm.CONTROL)
+    like &= ~_after(lulls, _beyond_control(table, row))
+    return _Silence(stay, failed, idle, known & ~lost & ~lulls, like, _lengths(failed, busy))
 
 
 def _not_accidents(silences: dict[int, _Silence], traffic: Floats) -> dict[int, int]:
     """By cluster, the time on treatment that it did not come through.
 
     Silences that line up with the schedule, or come in every stay, are never accidents. Otherwise a lull is
-    one if it is like a habit. So is a silence that clusters on control had too. Any other outage has
+    one if control has the like. So is a silence that clusters on control had too. Any other outage has
     the data of a crash, even if it healed, so only the user can call it an accident, by setting it aside.
     """
     found = {row: time for row, each in silences.items() if (time := each.time())}
-    # Among clusters with a habit, those that were found are the ones that line up best by chance.
-    tested = [row for row, each in silences.items() if row in found or each.habit]
+    # Among clusters that often idle, those that were found are the ones that line up best by chance.
+    tested = [row for row, each in silences.items() if row in found or each.like_control.any()]
     if not found or _line_up([silences[row] for row in tested], traffic[tested]):
         return found
-    habit = max(each.habit for each in silences.values())
     treated, untreated = (
         sum(
             traffic[row] * ((each.failed | each.idle) & ((each.stay > 0) == on))
@@ -142,15 +128,8 @@ def _not_accidents(silences: dict[int, _Silence], traffic: Floats) -> dict[int, 
         )
         for on in (True, False)
     )
-    excused = {
-        row: each.lulls
-        & ~each.troubled
-        & (each.lengths <= min(HABIT_TIMES * habit, habit + window_of(each.stay)) * bool(each.habit))
-        | (ONE_SIDED_RATIO * untreated > treated)
-        for row, each in silences.items()
-        if row in found
-    }
-    return {row: time for row in found if (time := silences[row].time(excused[row]))}
+    shared = ONE_SIDED_RATIO * untreated > treated
+    return {row: time for row in found if (time := silences[row].time(silences[row].like_control | shared))}
 
 
 def _line_up(silences: list[_Silence], traffic: Floats) -> bool:
@@ -210,6 +189,17 @@ def _beyond_control(table: Table, row: int) -> Flags:
 def _after(lulls: Flags, trouble: Flags) -> Flags:
     """Those with trouble in them, or in the block before."""
     return _whole(lulls, trouble | np.append(False, trouble[:-1]))
+
+
+def _like_control(lulls: Flags, busy: Flags, control: Flags) -> Flags:
+    """Those that are no longer than the longest that began under control, nor than its next two together.
+
+    Where lulls have nothing to do with the arm, the coin gives the longest to control as often as not. But
+    one incident under control explains nothing.
+    """
+    own = _whole(lulls, control & ~np.append(False, lulls[:-1]))
+    next_two = np.sort(np.bincount(_numbers(own), own))[-3:-1].sum()
+    return np.asarray(lulls & (_lengths(lulls, busy) <= min(_lengths(own, busy).max(), next_two)))
 
 
 def _lengths(lulls: Flags, busy: Flags) -> Integers:
