@@ -19,6 +19,7 @@ from switchback.cli.client import Client
 from switchback.config import ClientConfig
 from switchback.errors import InputError, UnavailableError
 from switchback.fleet.report import Row
+from switchback.schedule.implied import without_implied
 from switchback.schedule.versions import History
 from verification.harness.api import POLL_S
 from verification.scenarios import judge
@@ -81,7 +82,7 @@ def sightings(name: str, watched: Path) -> list[Sighting]:
 def verdict(name: str, records: Path, watched: Path | None, wait_s: float, allow_missing: bool) -> Outcome:
     client = Client(patience_s=60)
     history = _history(client, name)
-    if (listed := sorted(history.experiment.metrics)) != ["error", "hit", "latency_ms"]:
+    if (listed := sorted(without_implied(history.experiment).metrics)) != ["error", "hit", "latency_ms"]:
         raise InputError(f"The judge needs the metrics latency_ms, hit and error, and {name} has {listed}.")
     files = sorted(records.rglob("fleet-*.jsonl"))
     if not (record := inside(history, [row for file in files for row in lines(file, Row)])):
