@@ -38,5 +38,6 @@ Reading it beside `series/levels.py` showed two more faults. A gauge was not con
 | `test_an_operator_that_sends_several_calls_every_ten_seconds_leaves_enough_for_a_verdict` | 0.7.0's expected failure did arithmetic on vouches. The parked work's form takes the same bursts to a verdict, and passes. |
 | `test_only_what_was_read_before_the_halt_was_undone_stays_excluded` | It asks the same of each arm, since suspensions are now by arm. |
 | `test_a_change_that_is_undone_in_the_middle_of_a_reading_is_not_missed` | Its stand-in asks `INFO` for the sections that the agent asks for. |
+| `test_a_real_prometheus_s_native_histograms_are_measured_and_planned_from` | It also expects the two implied guardrails, empty. |
 | `kubernetes/shop.py` | It leaves out the chart's certificate, as it already did the port that needs it. |
 | Three expected failures in `series/test_copies.py` | Plain tests now. That of two providers asks that they be named, which was one of the two outcomes that it allowed. |

@@ -19,6 +19,7 @@ from switchback.cli.prometheus import STEP_US, Query, read_history
 from switchback.config import load_config
 from switchback.deploy.certificates import issue, new_authority
 from switchback.errors import InputError, UnavailableError
+from switchback.schedule.implied import IMPLIED
 from tests.agent.rig import Agent, call, free_port, program
 from tests.observe.asking import Api, promtool, values
 from tests.waiting import until
@@ -192,6 +193,7 @@ def test_a_real_prometheus_s_native_histograms_are_measured_and_planned_from(rig
     metrics = until(
         lambda: (last := rig.sealed_past("e", "a", time.time())[-1]["metrics"])["ms"]["count"] and last
     )
+    assert [metrics.pop(name)["count"] for name in IMPLIED] == [0, 0]
     means = {name: each["sum"] / each["count"] for name, each in metrics.items()}
     assert means == pytest.approx({"ms": 2.25, "ms.bucket_low": 1.5, "ms.bucket_high": 3})
     target.stop()  # The plan's last step is still open, and a scrape could fall between its two queries.
