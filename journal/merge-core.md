@@ -69,6 +69,7 @@ Nodes of 0.5.0 report no crash, for which 0.7.0 withholds a verdict. So where th
 | `test_one_process.py`; the toy run of `benchmarks.jetstream`; the rebuild in `backup_growth` | Gone with the benchmark; it needs NATS; the command is closed |
 | `tallies` and `no_guessing`, in the promise check's part `loss` | 0.7.0 began to export a lost block's rows, and these checks took them for wrong tallies. Each such row must now have no tally, and the reason `lost_block`. |
 | The simulation's check that an answer is what is stored | It leaves out the guardrails that the servers imply. |
+| The simulation's check that a silence was long enough | In seed 319, three replayed connections used up a frozen node's three Hellos with no batch. So its adopter's, which crashed before any batch, did not end a silence of 15 s, as the rule of 0.7.0 says. The check excused such Hellos only for a dead node. It now also does after three replays. |
 | The promise check's newborns | They load the SDK before their moment, and not in it. On a busy machine that took 0.35 s, so one was born after its boundary. |
 
 ## An adopter's vague time

@@ -70,6 +70,8 @@ class Client:
     """An operator has asked to mark it."""
     abandoned: bool = False
     """Its process and its spool are both gone."""
+    replays: int = 0
+    """How often a copy of its connection has called again."""
     copied_away: bool = False
     """Another machine has had a copy of its spool."""
     clock_lied: bool = False

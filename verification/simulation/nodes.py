@@ -420,6 +420,7 @@ class Node:
         if owner := self.install.owner(self.install.shard_of(self.client)):
             witness = Witness(await self.install.network.connect(Process(self.place), owner.address), self)
             witness.hears_grants = False
+            self.client.replays += 1
             try:
                 witness.write(frames)
                 async with asyncio.timeout(1):

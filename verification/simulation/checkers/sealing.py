@@ -199,8 +199,11 @@ def _silence_us(evidence: Evidence, log: Log, stream: str, until: int) -> int:
     heard += [at for at, (r, _, _) in enumerate(log.records) if isinstance(r, Join) and r.stream == stream]
     heard = [at for at in heard if at < until and not getattr(log.records[at].record, "courier", False)]
     heard.sort()
-    dead = evidence.clients[stream].abandoned  # So only a replayed connection can have said Hello again.
-    while dead and heard[1:] and _only_repeats(log.records[heard[-1]].record, log.records[heard[-2]].record):
+    # Only a replayed connection can have said Hello again, or those alone have used up its three tries.
+    echoes = evidence.clients[stream].abandoned or evidence.clients[stream].replays >= 3
+    while (
+        echoes and heard[1:] and _only_repeats(log.records[heard[-1]].record, log.records[heard[-2]].record)
+    ):
         heard.pop()
     now_us = evidence.fleet_time(log.records[until].committed_us).high_us
     return now_us - log.records[heard[-1]].at_us + evidence.time_spread_us
