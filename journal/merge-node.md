@@ -31,6 +31,9 @@ Go's middleware and Java's filter now count a body that does not fit its length.
 outer code has lifted the deadline, so past that time the middleware flushes, and reads the error. The manual's servlet filter now follows an asynchronous request to its end.
 The client has no dependency, so CI does not run that recipe. It was run once, under Tomcat 10.1.
 
+A tester then shipped a treatment whose Java handler returned in the middle of its body, so that a tenth of its callers hung. The filter had taken the return for the end.
+Another thread may yet finish such a body, so it is no error either. The visit now ends with the body, and one that never ends is unrecorded.
+
 ## Tests that changed
 
 | Test | Change |

@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * Makes a {@link Visit} of each request to the JDK's HTTP server. A handler gets it from {@link Visit#current}.
  *
- * <p>A handler that returns before it answers must keep the visit, and later give it a status and close it.
+ * <p>A handler that returns before it answers must keep the visit, and later give it a status and close it. If it
+ * returns in the middle of its body, the visit ends when the body does. One that never does counts as unrecorded.
  */
 public final class HttpFilter extends Filter {
     private final Node node;
@@ -41,11 +42,13 @@ public final class HttpFilter extends Filter {
         Visit visit = node.visit();
         boolean answersLater = false;
         try {
-            exchange.setStreams(null, new Body(exchange, visit));
+            Body body = new Body(exchange, visit);
+            exchange.setStreams(null, body);
             chain.doFilter(exchange);
             answersLater = exchange.getResponseCode() < 0;
             if (!answersLater) {
                 visit.status(exchange.getResponseCode());
+                answersLater = body.goesOn();
             }
         } finally {
             if (answersLater) {
@@ -61,8 +64,10 @@ public final class HttpFilter extends Filter {
         private final HttpExchange exchange;
         private final OutputStream out;
         private final Visit visit;
-        private long writtenBytes;
-        private boolean isClosed;
+        private volatile long writtenBytes;
+        private volatile boolean isClosed;
+        private volatile boolean hasEnded;
+        private boolean endsVisit;
 
         Body(HttpExchange exchange, Visit visit) {
             this.exchange = exchange;
@@ -94,6 +99,29 @@ public final class HttpFilter extends Filter {
             }
             watch(out::close);
             isClosed = true;
+            end();
+        }
+
+        /** Call it once the handler has sent its headers and returned. If true, the body's end closes the visit. */
+        boolean goesOn() throws IOException {
+            if (!allowsBody() || declaredBytes() == 0) {
+                return false;
+            }
+            if (!isClosed && !hasEnded && writtenBytes == declaredBytes()) {
+                flush(); // The caller then has it all, whether or not the handler closes it.
+                return false;
+            }
+            synchronized (this) {
+                endsVisit = !hasEnded;
+                return endsVisit;
+            }
+        }
+
+        private synchronized void end() {
+            hasEnded = true;
+            if (endsVisit) {
+                visit.close();
+            }
         }
 
         private void count(int bytes) {
@@ -107,13 +135,13 @@ public final class HttpFilter extends Filter {
         /** The server sets this header as it sends them. It is -1 for a body in chunks, and where none is allowed. */
         private long declaredBytes() {
             String length = exchange.getResponseHeaders().getFirst("Content-length");
-            int code = exchange.getResponseCode();
             boolean isChunked = exchange.getResponseHeaders().containsKey("Transfer-encoding");
-            boolean hasBody = code >= 200 && code != 204 && code != 304;
-            if (length == null || isChunked || !hasBody || exchange.getRequestMethod().equals("HEAD")) {
-                return -1;
-            }
-            return Long.parseLong(length);
+            return length == null || isChunked || !allowsBody() ? -1 : Long.parseLong(length);
+        }
+
+        private boolean allowsBody() {
+            int code = exchange.getResponseCode();
+            return code >= 200 && code != 204 && code != 304 && !exchange.getRequestMethod().equals("HEAD");
         }
 
         private void watch(Write write) throws IOException {
@@ -122,6 +150,9 @@ public final class HttpFilter extends Filter {
             } catch (IOException error) {
                 if (exchange.getResponseCode() >= 0 && !isClosed && !visit.hasFailed()) {
                     visit.status(exchange.getResponseCode()).abandon();
+                }
+                if (exchange.getResponseCode() >= 0) {
+                    end();
                 }
                 throw error;
             }

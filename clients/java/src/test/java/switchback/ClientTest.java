@@ -3,6 +3,7 @@ package switchback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Filter;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -272,6 +273,33 @@ final class ClientTest {
         });
         check(
                 "[[0.0, 0.0], [1.0, 0.0], [1.0, 0.0], [1.0, 0.0]]",
+                rows().stream().map(row -> row.subList(1, 3)).toList().toString());
+    }
+
+    void testAVisitEndsOnlyWhenItsBodyDoes() throws Exception {
+        List<Visit> unfinished = new ArrayList<>();
+        for (long length : List.of(5L, 0L)) { // With 0, it comes in chunks.
+            serve("/unfinished", exchange -> {
+                unfinished.add(Visit.current());
+                exchange.sendResponseHeaders(200, length);
+                exchange.getResponseBody().write(new byte[4]);
+            });
+        }
+        check(List.of(0L, 2L), List.of(node.stats().recorded(), node.pins.at(0).pin.open()));
+        unfinished.forEach(Visit::discard);
+        serve("/unclosed", exchange -> {
+            exchange.sendResponseHeaders(200, 5);
+            exchange.getResponseBody().write(new byte[5]);
+        });
+        CompletableFuture<HttpExchange> kept = new CompletableFuture<>();
+        serve("/later", exchange -> {
+            exchange.sendResponseHeaders(200, 5);
+            kept.complete(exchange);
+        });
+        check(1L, node.stats().recorded());
+        kept.get().close();
+        check(
+                "[[0.0, 0.0], [1.0, 0.0]]",
                 rows().stream().map(row -> row.subList(1, 3)).toList().toString());
     }
 
