@@ -24,6 +24,9 @@ Clients told of their asks on the socket, after a poll. That will do for a poole
 and the next poll, and a restarted relay has forgotten them all. A job with one request would often have counted as unasked. So a client now sets two bytes of its file,
 placed by the name's CRC-32, before it hands out the arm. With ten names asked, another is covered by chance about once in 700,000 times.
 
+A tester's run with seven kills of its relay was still withheld, with 11% of rows unasked. A new relay cuts the rows that it inherits before it has a grant, and its report listed
+only granted experiments. It now covers those of the cut's rows too.
+
 ## Failures that only the caller saw
 
 Go's middleware and Java's filter now count a body that does not fit its length. Go also counts a request that outlasts its context's deadline, which is how

@@ -349,6 +349,17 @@ def test_a_callback_gets_each_arm_and_control_at_the_close(machine, platform):
     until(lambda: (report := last_report(platform)) and report.driver)
 
 
+def test_what_it_asked_for_is_known_to_the_next_relay_without_a_grant(machine, platform):
+    client = machine.client()
+    machine.stop_relay(signal.SIGKILL)
+    client.serve(count=3)
+    platform.grant = lambda stream, usual=platform.grant: replace(usual(stream), experiments=())
+    machine.start_relay()
+    assert client.flush() and all(row.stamps for row in platform.rows())
+    batches = (data for stream in list(platform.streams.values()) for data in list(stream.batches.values()))
+    assert [batch.cache for batch in map(decode_batch, batches) if batch.count] == [None]
+
+
 def test_requests_are_excluded_while_a_callback_fails(machine, platform):
     client = machine.driver()
     client.flips(fails=True)

@@ -114,6 +114,8 @@ class SlotWriters(ABC):
         """After `take`: how far the watermark may move, on the monotonic clock. 0 if not at all."""
         self.is_measuring = self.has_uncounted = False
         """After `take`, as on a `Board`."""
+        self.stamped: set[str] = set()
+        """After `take`: its rows' experiments. A relay's may be from an earlier relay's grant."""
         self._spool = spool
         self._clock = clock
         self._cut = cut
@@ -140,6 +142,7 @@ class SlotWriters(ABC):
         Returns the rows that need batches of their own, as `Spool.cut` takes them.
         """
         self._next_cut += 1
+        self.stamped = set()
         self._has_taken = self._take(table, last=last)
         self._spool.progress.child_cuts += self._has_taken
         if last:
@@ -148,6 +151,7 @@ class SlotWriters(ABC):
         return apart
 
     def _merge(self, writer: int, rows: Table, table: Table, only_asked: Names | None = None) -> None:
+        self.stamped.update(stamp.experiment for shape in rows for stamp in shape.stamps)
         self._spool.shares.add(writer, self._spool.columns_of(rows), only_asked)
         if only_asked is not None:
             table.notes, rows.notes = table.notes + rows.notes, ()

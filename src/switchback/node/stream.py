@@ -251,6 +251,7 @@ class Stream(GrantHolder):
             self._asks.names.difference_update(granted)
             self._asks.names.update(self.flipper.applies(granted))
         if self.children:
+            granted += self.children.stamped
             self._asks.names.update(filter(self.children.was_asked, granted))
         return self._asks.so_far(granted, now_us)
 
