@@ -53,6 +53,14 @@ At the planned end there is no wait for the flip back, since the older schedule 
 Daily releases made late shapes certain too, at ten standard errors, because a spectrum spreads jumps over all hours. The interval held a true gain in 103 of 120 runs.
 0.7.0's free jumps at the flips gave 108. With the error of late harm at least that of two such jumps, it is 116, and none of the 4 misses is `worse`.
 
+Leaks are seldom convicted under the new holds, and these rules took a little more. On 4 clusters at 60/30, a sudden leak was `worse` at the end in 6.5% of 200 runs, against 10% on the parked work
+and 59.5% on 0.7.0. It shipped in 0.5%, 0.5% and 2%.
+
+## The matched coin
+
+The parked work takes `coin = "matched"` for the user's word that nothing is shared, and gives verdicts on it. 0.7.0 gave none without `settles_within`. So behind a shared autoscaler,
+90% of 100 runs now get the wrong verdict, against none. The verdict and the changelog say what it rests on. Experiments that were already running keep the old rule.
+
 ## Quantiles
 
 0.7.0's values by phase replace the blocks' own quantiles. In halves, each half gets them, and the series is half of their difference. A lasting gain must also last with each phase's worst spell.
