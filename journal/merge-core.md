@@ -48,6 +48,7 @@ Backups of formats 1 to 5 were made once by their own releases, and restored: th
 ## The promise check
 
 The parts `rebuild` and `homes`, and the launch in `candidates`, use only commands that are closed. They stay in history at bd0dd2e5. The simulation still rebuilds, and has homes.
+Without its launch, `candidates` has two experiments, so the check asks for the exports of those two.
 The part `upgrade` could not pass as parked: it allowed an error of 5% of a negative gain. It now takes the gain's size.
 Nodes of 0.5.0 report no crash, for which 0.7.0 withholds a verdict. So where they stay to the end, the check demands that, for just their clusters, and the same effect.
 
@@ -64,7 +65,8 @@ Nodes of 0.5.0 report no crash, for which 0.7.0 withholds a verdict. So where th
 | `test_five_servers_keep_their_promises_while_a_home_is_destroyed` | The same five servers lose the same region, with no home, so no row is excused. |
 | `test_idle_nodes_show_within_seconds_that_a_halt_has_reached_them` | It asks for 0.7.0's receipts, within the same 4.3 s. All eight are owed at the halt. |
 | `test_writes_leave_a_member_that_is_slow_though_it_answers_in_time`, `test_rounds.py`, `test_stray_clocks.py`, `test_vouching_check.py` | Only their stand-ins changed. |
-| `test_long_stops.py`, `test_split_live.py` | As in 0.7.0. The parked work had eased both. |
+| `test_long_stops.py`, `test_split_live.py`, the toy size of `stores`, and the promise check's `fates` and `nothing_partial` | As in 0.7.0. The parked work had eased them. |
+| The outside judge | It passes over implied guardrails when it checks the list of metrics. |
 | `test_a_block_that_was_opened_in_format_5_seals_as_it_did_then` | The later block has format 7. |
 | `test_one_process.py`; the toy run of `benchmarks.jetstream`; the rebuild in `backup_growth` | Gone with the benchmark; it needs NATS; the command is closed |
 | `tallies` and `no_guessing`, in the promise check's part `loss` | 0.7.0 began to export a lost block's rows, and these checks took them for wrong tallies. Each such row must now have no tally, and the reason `lost_block`. |

@@ -16,6 +16,7 @@ from . import read_checks as rc
 from . import region_checks as gc
 from . import relay_checks as yc
 from . import source_checks as sc
+from .candidates import Candidates
 from .checks import troubled
 from .clocks_behind import time_goes_on
 from .losing_arm import verdict_halts
@@ -130,9 +131,10 @@ def print_figures(r: Record) -> None:
 
 def judge(record: Record) -> tuple[dict[str, list[str]], list[str]]:
     """What each check finds, and the checks that miss a falsified record."""
-    checks, untruths = PARTS[record.of("part")[0]["name"]]
+    checks, untruths = PARTS[part := record.of("part")[0]["name"]]
+    experiments = Candidates.experiments if part == "candidates" else EXPERIMENTS
     findings = {check.__name__: list(dict.fromkeys(check(record))) for check in checks}
-    if absent := {e.name for e in EXPERIMENTS} - set(record.final):
+    if absent := {e.name for e in experiments} - set(record.final):
         return findings | {"recovery": [f"{absent} could not be exported", *findings["recovery"]]}, list(
             findings
         )
