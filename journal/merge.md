@@ -37,6 +37,13 @@ run for its nodes as it did in 0.7.0: the parked grant said "suspended", for whi
 - **Units.** 0.7.0 converts every series to its metric's unit. The parked gauge over a counter has a unit that is not its gauge's, so
   it alone is left as it is.
 
+## The matched coin
+
+The parked work gives a verdict under `coin = "matched"` on the user's word that the clusters share nothing, where 0.7.0 also wanted
+`settles_within`. Behind a shared autoscaler that verdict was wrong in 90% of runs, and the word stood only among its reasons. Asking for
+`settles_within` again would have asked for an unrelated statement, and given up the one quick way to a gain of 0.5%. So the first
+line now says that the run cannot rule out harm through anything shared.
+
 ## Tests that changed here
 
 | Test | Change |

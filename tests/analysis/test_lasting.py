@@ -182,6 +182,7 @@ def test_halves_find_a_gain_that_warms_up_amid_noise_that_the_fleet_shares():
     halves = found("matched")
     assert halves.verdict == "better" and halves.low < -0.4 < halves.high
     assert 'your word in `coin = "matched"`' in " ".join(halves.reasons)
+    assert "cannot rule out harm through anything that the clusters share" in halves.headline
 
 
 @pytest.mark.parametrize(("factor", "verdict"), [(0.8, "better"), (1.08, "worse")])

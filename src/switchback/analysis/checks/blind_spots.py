@@ -44,6 +44,8 @@ def unseen(measure: Measure, of_file: bool) -> Iterator[str]:
         yield "crashes that existing metrics do not show"
     elif table.unwatched is not None and table.unwatched[table.schedule.arms == Arm.TREATMENT].any():
         yield "crashes in the blocks where some apps would not have reported a death"
+    if table.schedule.sides is not None:
+        yield "harm through anything that the clusters share, since they ran opposite arms"
     if extra := _extra_deaths(table):
         yield extra
     if (lacking := _uncounted_hangs(measure) or 0) >= _LEAST_TOLD:
