@@ -52,3 +52,9 @@ The repairs then made expected failures of four of its demands. Most easings cam
 | The promise check's `tallies` and `no_guessing` | The old check was wrong: 0.7.0's manual gives a lost block's rows no tally. That is now demanded, only of unsealed blocks before a loss. The excuse for a vague clock needs a region to be out. |
 | The promise check's `upgrade`, which is new | Beside nodes that report no crash, it demands the withheld verdict and its clusters, with the same bound on the effect. |
 | The simulation's `_is_vague` | It allows for a stored time's tick, and no longer for another experiment's edge. |
+
+## Read afterwards
+
+Another model read two later changes. The rule for lulls is 0.7.0's again, so the first row above, and the one on idling at random, no longer hold.
+The simulation's check of a silence now also passes over repeated Hellos once a stream has had three replayed connections. That is the
+ledger's own count of tries, and a Hello that a batch follows still ends a silence. So the old check demanded more than the rule says.
