@@ -50,6 +50,12 @@ the worse of two that disagree. So the second rule was chosen. A sound run whose
 Against that, a share with under 1% failures no longer asks for control. Harm must add a point, so no level on control could make it harm.
 Without this, an implied `error` that a deploy begins to record would suspend a healthy run.
 
+## False halts
+
+None of 76 harmless runs of 14 days was halted: 19 worlds of `halting/` on 4 clusters at 60/30, with four seeds from 7,000,000. So few show only that the rate is under about 4%.
+One run with restless traffic ended with a suspicion. Daily incidents had 2.9% of requests suspended, wild noise 20%, and errors that hover at their limit 52%.
+Those shares were not compared with either side. The other harmless worlds and the harmful ones were not run, apart from those in `tests/halting`.
+
 ## Tests that changed
 
 The tests of the deleted sums, and their replacements, are in [the entry on probes](randomized-probes.md).
