@@ -390,7 +390,7 @@ class EtcdMeta:
         await asyncio.sleep(_PROMPT_S)
         with contextlib.suppress(UnavailableError):
             while term:
-                status = await self.status(self.endpoints[member])
+                status = await asyncio.shield(self.status(self.endpoints[member]))  # To keep its connection.
                 if "leader" in status and int(status["raftTerm"]) > term:
                     self._term = int(status["raftTerm"])
                     return limit.reschedule(asyncio.get_running_loop().time() + SCOUT_EVERY_S)

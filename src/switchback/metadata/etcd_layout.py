@@ -111,7 +111,9 @@ class Layout:
         return msgspec.json.encode({"success": parts})
 
     def checksums_request(self, keys: Sequence[str], revision: int) -> bytes:
-        reads = [{"request_range": _span(self._checksums, key) | {"revision": revision}} for key in keys]
+        """What a member has at a past revision is final, so no leader need confirm it."""
+        then = {"revision": revision, "serializable": revision > 0}
+        reads = [{"request_range": _span(self._checksums, key) | then} for key in keys]
         return msgspec.json.encode({"success": reads})
 
     def checksums_in(self, pages: Iterable[Page]) -> dict[str, Entry]:

@@ -9,6 +9,7 @@ That revision must be no older than the answer's, or else only the first member 
 """
 
 import asyncio
+import contextlib
 import functools
 import logging
 from collections.abc import Awaitable, Callable, Sequence
@@ -22,7 +23,10 @@ PATIENCE_S = 0.1
 
 Checksums = dict[str, Entry]
 Read = Callable[[str, Sequence[str], int], Awaitable[tuple[int, Checksums]]]
-"""From a member's URL, at a revision or else the latest. It returns that member's latest revision too."""
+"""From a member's URL, at a revision or else the latest. It returns that member's latest revision too.
+
+Only a read of the latest asks the leader. A read at a revision fails unless the member has applied that.
+"""
 
 log = logging.getLogger(__name__)
 
@@ -79,7 +83,12 @@ class Witnesses:
             task.cancel()
 
     async def _as_of(self, url: str, keys: Sequence[str], revision: int) -> Checksums | None:
-        """None if it has skipped a commit, and so has not reached that revision."""
+        """None if it has skipped a commit, and so has not reached that revision.
+
+        It has mostly applied that by now. Between regions, asking the leader first would take too long.
+        """
+        with contextlib.suppress(UnavailableError):
+            return (await self._read_to_the_end(url, keys, revision))[1]
         latest, checksums = await self._read_to_the_end(url, keys, 0)
         if latest > revision:
             _, checksums = await self._read_to_the_end(url, keys, revision)
