@@ -387,14 +387,18 @@ class EtcdMeta:
 
     async def _end_at_election(self, member: int, term: int, limit: asyncio.Timeout) -> None:
         """A member holds writes while it knows no leader, and those get a moment to commit."""
+
+        async def ask() -> dict[str, Any]:
+            with contextlib.suppress(UnavailableError):
+                return await self.status(self.endpoints[member])
+            return {}
+
         await asyncio.sleep(_PROMPT_S)
-        with contextlib.suppress(UnavailableError):
-            while term:
-                status = await asyncio.shield(self.status(self.endpoints[member]))  # To keep its connection.
-                if "leader" in status and int(status["raftTerm"]) > term:
-                    self._term = int(status["raftTerm"])
-                    return limit.reschedule(asyncio.get_running_loop().time() + SCOUT_EVERY_S)
-                await asyncio.sleep(SCOUT_EVERY_S)
+        while term and (status := await asyncio.shield(ask())):  # To cancel it would close its connection.
+            if "leader" in status and int(status["raftTerm"]) > term:
+                self._term = int(status["raftTerm"])
+                return limit.reschedule(asyncio.get_running_loop().time() + SCOUT_EVERY_S)
+            await asyncio.sleep(SCOUT_EVERY_S)
 
     async def _send_once(self, path: str, body: bytes) -> tuple[int, bytes]:
         """Returns the member that answered, too."""
