@@ -28,6 +28,11 @@ up to `--samples-within` late, since its last sample is still in the answer unti
 Reading it beside `series/levels.py` showed two more faults. A gauge was not converted to its metric's unit, and one in an overflow series counted as sure.
 `--monitor` also skipped the rule that no token goes in clear, and the store's client sent its headers on to wherever it was redirected. It now follows no redirect.
 
+## The examples
+
+The Valkey and Prometheus examples reached the right verdict at their first runs. The Kubernetes example was `undecided` twice, on a machine that stalled for 15 and 28 s:
+the namespaces that never flip had the same bad p99. With a longest stall of 0.1 s it shipped, and found -99.4 for a true -100.0.
+
 ## Tests that were removed or changed
 
 | Test | What became of it |
