@@ -6,7 +6,7 @@
 
 | Question | 0.7.0 | The parked work | Chosen, and why |
 |---|---|---|---|
-| A member applies a commit differently | A second member confirms every answer. | [Marks](etcd-marks.md), over a hand-made gRPC client | 0.7.0's. It costs a second call, and between regions up to two round trips. Marks may replace it later, as a measured step. |
+| A member applies a commit differently | A second member confirms every answer. | [Marks](etcd-marks.md), over a hand-made gRPC client | 0.7.0's. It costs a second call, and between regions up to three round trips. Marks may replace it later, as a measured step. |
 | Who opens a new install | Only `init`, or the `up` that made it | A note in the folder | 0.7.0's. It needs no rule for copies of the folder. |
 | A blocked write to a dead member | A limit on etcd's sockets | The launcher hangs up in the dead member's name. | Both. Only the second works in a container. |
 | etcd writes its database | Every second | Every 5 s, for less CPU | Every second. 0.7.0 reads landmarks from that file. |
@@ -27,6 +27,25 @@ The witness allowed for a later write by asking what the first member had at the
 A linearizable read after an answer cannot be older than that answer. So a second member that differs, and is at an earlier revision, now outvotes the first.
 `test_a_member_that_has_lost_a_key_s_last_value_confirms_no_commit_of_a_fenced_owner` failed before that, and passes now.
 
+## The witness was too slow between regions
+
+The plan was to accept about 140 ms more for a commit. All tests passed, the promise check's lost region too. But `benchmarks.regions --rate 3e4 --nodes 120 --stall 60`, with nine servers,
+showed healthy servers passing for dead all through a run.
+
+Every heartbeat writes one key, so a second member has mostly seen a later write. The witness then read twice more at the first member, and each of the three reads went by way of the leader.
+With a new connection or two, that overran its second.
+
+What a member has at a past revision is final, so that read needs no leader. The witness now makes it at once, and takes the old way only if the member has yet to apply that revision. It compares the same entries.
+Also, a slow write's look for an election is no longer cancelled, which had closed a connection. The two changes were not measured apart.
+
+| The longest wait for an answer, in regions that are not cut off | The parked work | Merged | Mended |
+|---|---|---|---|
+| A zone is destroyed (`--destroy 20 --seconds 60`) | 3.2 s | 26.5 s and 15.1 s | 5.0 s |
+| A region is cut off (`--cut-off 20 --seconds 110`) | 4.2 s | 24.7 s | 6.6 s |
+| The median wait, in either | 0.9 to 1.0 s | 1.1 s | 1.1 to 1.2 s |
+
+Each figure is one run, and every total was exact. In the mended run with logs, a server still passed for dead once as the install started. storage/test_witness holds the number of round trips, and fails on the old code.
+
 ## Tests that were removed or changed
 
 Paths are under tests/. All of 0.7.0's tests here are unchanged, but for the first two rows.
@@ -46,4 +65,6 @@ Paths are under tests/. All of 0.7.0's tests here are unchanged, but for the fir
 | deploy/test_tolerance | A message names a restore, as in 0.7.0, and not a rebuild. | |
 | deploy/test_changes, test_disasters, test_install, test_s3, test_upkeep, test_vacancy, test_wrong_etcd; storage/test_damaged_sqlite | The parked work repeated calls or lengthened timeouts, which [0.7.0 had refused](steady-tests.md#not-taken). | 0.7.0's forms |
 
-One test is new: `wait` promises to bear a region's loss only while every bundle is current. 0.7.0 had that rule for zones, and a clean merge would have left regions out of it.
+The tests of the silent member, of votes, of the fenced owner and of elections passed 12 runs each, begun at a load of 138. All but the first also passed 8 with `--pauses 1`.
+
+One more test is new: `wait` promises to bear a region's loss only while every bundle is current. 0.7.0 had that rule for zones, and a clean merge would have left regions out of it.
