@@ -161,6 +161,25 @@ async def test_a_late_witness_ends_no_later_run_but_a_second_rollback_does():
     await roll_back_and_create("second")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only unsealed blocks are named as lost")
+@simulated
+async def test_blocks_that_were_sealed_again_before_a_witness_returned_are_named_as_lost():
+    world, experiment = await running(1)
+    old = snapshot(world)
+    await asyncio.sleep(8)
+    published = await read_seals(world)
+    await servers_die(world)
+    heal = world.network.cut(("s",), tuple(node.process.place for node in world.nodes))
+    put_back(world, old)
+    await restart(world)
+    await asyncio.sleep(30 + experiment.missing_after_us / SECOND_US)
+    heal()
+    await asyncio.sleep(60)
+    (history,), seals = world.histories(), await read_seals(world)
+    changed = [place for place, seal in published.items() if seals.get(place, seal) != seal]
+    assert [place for place in changed if not history.is_lost(*place)] == []
+
+
 @simulated
 async def test_a_node_that_claims_any_revision_is_taken_at_last():
     world, _ = await running(1)
