@@ -17,7 +17,8 @@ Any call enrols its client, and no agent knows what another has heard.
 A signed stamp now says that its agent watches the client that asked for it. A client whose calls all have such stamps is a guest: blocks wait for it, but its silence is no death.
 An agent never says that of its own guest, so two agents cannot each leave a client to the other.
 
-That needs `client` in the evaluation's context, and a call with a measurement. Any other retry elsewhere still enrols its client, and the manual says so.
+A stamp that was given to no name says which agent gave it out. At any other agent its client is a guest too, but nobody is known to watch it, so its block is `unwatched`.
+A client that always asks at one agent and records at another must therefore give `client` to both.
 
 Enrolling only on a second call would miss a crash after the first, and fail on two retries. Or agents could report their clients' signs of life, for the ledger to judge.
 But names need only be distinct at one agent, so a live `web` on one machine would then excuse a dead one on another. A false death errs towards withholding, and that would not.

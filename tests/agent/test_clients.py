@@ -7,6 +7,7 @@ import subprocess
 import time
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from switchback.agent.apps import clients, port
@@ -18,13 +19,13 @@ from switchback.agent.stream import open_stream
 from switchback.clock import SECOND_US as S
 from switchback.errors import InputError
 from switchback.node.spool.folder import MemoryFolder
+from switchback.node.spool.records import Progress
 from switchback.wire.batch import Death
-from switchback.wire.messages import ExperimentGrant
 from tests.agent.rig import ROOT, Agent, call, program
 from tests.node.test_deaths import batches
 from tests.node.world import World
 from tests.waiting import until
-from verification.simulation.clocks import SimulatedClock
+from verification.simulation.clocks import SimulatedClock, true_us
 from verification.simulation.loop import simulated
 
 
@@ -68,10 +69,10 @@ def test_blocks_wait_for_a_client_until_its_backlog_is_sent(monkeypatch):
 class Keeper:
     """The clients of an agent that starts in this folder, and is never told to stop."""
 
-    def __init__(self, folder, second):
+    def __init__(self, folder, second, booted_s=0):
         self.second, self.clients = second, Clients()
         clock = SimpleNamespace(
-            monotonic_us=lambda: self.second * S, wall_us=lambda: (9000 + self.second) * S
+            monotonic_us=lambda: self.second * S, wall_us=lambda: (9000 + booted_s + self.second) * S
         )
         keep_clients(folder, self.clients, clock)
 
@@ -86,12 +87,12 @@ class Keeper:
         ]
 
 
-@pytest.mark.parametrize(("away_s", "dead"), [(2, ["crashed"]), (3600, [])])
-def test_a_restarted_agent_tells_of_the_clients_that_do_not_come_back(tmp_path, away_s, dead):
+@pytest.mark.parametrize("away_s", [2, 3600])
+def test_a_restarted_agent_tells_of_the_clients_that_do_not_come_back(tmp_path, away_s):
     Keeper(tmp_path, 90).hear(99, "crashed", "closes")
     second = Keeper(tmp_path, 100 + away_s)
     second.clients.forget("closes")
-    assert second.dead(130 + away_s) == [(name, 99) for name in dead]
+    assert second.dead(130 + away_s) == [("crashed", 99)]
     assert not Keeper(tmp_path, 131 + away_s).clients.names and not list(tmp_path.glob("*/*"))
 
 
@@ -105,6 +106,11 @@ def test_a_client_that_is_killed_with_its_agent_is_a_death_at_its_last_sign_of_l
     first.clients.note_alive(name, 99 * S)
     assert not Keeper(tmp_path, 101).dead(110), "it is killed too, before the silence is long enough"
     assert Keeper(tmp_path, 111).dead(140) == [(name, 99)]
+
+
+def test_a_reboot_does_not_move_a_death(tmp_path):
+    Keeper(tmp_path, 90).hear(99, "web")
+    assert Keeper(tmp_path, 9, booted_s=110).dead(30) == [("web", 99 - 110)]
 
 
 def test_a_slow_restart_does_not_make_the_latest_time_of_a_death_later(tmp_path):
@@ -128,44 +134,30 @@ def test_a_client_that_a_full_disk_could_not_keep_is_kept_at_its_next_call(tmp_p
     assert Keeper(tmp_path, 93).clients.names == ["calls"]
 
 
-async def deaths_after_a_takeover(tmp_path, silent_s, blocks_began_s):
-    """`blocks_began_s` says, for each experiment, how long ago its block began."""
+@pytest.mark.parametrize("silent_s", [4, 20, 40, 86_400])
+@simulated
+async def test_a_client_that_was_taken_over_is_a_death_at_its_own_time(tmp_path, silent_s):
+    """`tests/ledger/test_deaths.py` shows in which blocks that counts."""
     with World() as world:
         await asyncio.sleep(100)
         config = world.link_config(SimulatedClock())
         stream = open_stream(config, MemoryFolder(), "0" * 32, "agent", "app", takes_calls=True)
         sending, shipper = asyncio.create_task(stream.link.run()), Shipper(stream, tmp_path, None, None)
-        now_us = stream.clock.monotonic_us()
+        now_us, alive_us = stream.clock.monotonic_us(), true_us() - silent_s * S
         shipper.clients.inherit("web", now_us - silent_s * S, now_us)
         shipping = asyncio.create_task(shipper.run())
-        await asyncio.sleep(1)
-        granted = tuple(
-            ExperimentGrant(name, stream.now().middle_us - ago_s * S, 600 * S, 900 * S, 0, False, ())
-            for name, ago_s in blocks_began_s.items()
-        )
-        stream.on_grant = lambda _: None
-        stream.grant_state = stream.grant_state._replace(experiments=granted)
-        await asyncio.sleep(20)
+        await asyncio.sleep(21)
         shipper.stop()
         await shipping
         await stream.close(sending, 5)
-    return [death.node for each in batches(world.platform) for death in each.deaths or ()]
+    (death,) = (death for each in batches(world.platform) for death in each.deaths or ())
+    assert (death.node, death.is_inherited) == ("web", silent_s > 5)
+    assert abs(death.alive_us - alive_us) < S / 10
 
 
-@pytest.mark.parametrize(("silent_s", "dead"), [(4, ["web"]), (20, ["web"]), (40, [])])
-@simulated
-async def test_a_client_that_was_taken_over_is_no_death_in_a_later_block_than_its_own(
-    tmp_path, silent_s, dead
-):
-    assert await deaths_after_a_takeover(tmp_path, silent_s, {"e": 31}) == dead
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A death is sent to all experiments or to none."
-)
-@simulated
-async def test_a_client_that_was_taken_over_is_a_death_though_a_neighbour_s_block_has_ended(tmp_path):
-    assert await deaths_after_a_takeover(tmp_path, 20, {"e": 31, "neighbour": 11}) == ["web"]
+def test_a_spool_can_hold_a_death_from_before_the_boot():
+    progress = Progress(deaths=(Death("web", -20 * S, -5 * S, True),))
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(progress), type=Progress) == progress
 
 
 @pytest.mark.parametrize("has_closed", [False, True])
@@ -194,7 +186,11 @@ async def test_an_agent_that_stops_for_good_does_not_vouch_for_a_client_that_may
 @pytest.mark.parametrize(("client", "span"), [(None, (98 * S, 99 * S + 1)), ("web", None)])
 def test_only_a_call_with_no_client_s_name_is_unwatched(client, span):
     rows = [Measurement(second * 1000, {name: 1}) for second, name in ((99, "x"), (98, "y"))]
-    list(sort_out(RecordCall("id", rows, client), None, 100 * S, 100 * S, found := Sorted()))
+    list(
+        sort_out(
+            RecordCall("id", rows, client), None, 100 * S, 100 * S, found := Sorted(is_watched=bool(client))
+        )
+    )
     assert _to_spool(SimpleNamespace(id="id", digest=b"", found=found), 0).unwatched_us == span
 
 

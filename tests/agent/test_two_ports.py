@@ -47,6 +47,7 @@ class Agent:
         rows, seq = _to_spool(_Call(call, digest, found, None), 0), self.stream.spool.progress.next_seq
         assert self.stream.cut_calls([rows], Observations(), 0)
         batch = decode_batch(self.stream.spool.backlog.read(self.stream.spool.backlog.entries[seq]))
+        self.is_unwatched = batch.cache.unwatched_us is not None
         self.rows_asked = runs_of(batch, b"", 0, 0)[0].asked
         return "new", 0, 0
 
@@ -81,14 +82,14 @@ def test_a_stamp_carries_only_what_was_asked_and_an_older_agent_can_read_it():
     signer = Signer(b"k" * 32)
     stamps = tuple(Stamp(name, 1, 2, Arm.TREATMENT, Status.CONFIRMED) for name in "ab")
     text = signer.sign(SignedStamps(stamps, 5, {"b", "ended"}, 7))
-    assert signer.check(text) == (stamps, 5, {"b"}, 7)
+    assert signer.check(text) == (stamps, 5, {"b"}, 7, 0)
     assert msgspec.msgpack.decode(base64.urlsafe_b64decode(text)[8:-12], type=tuple[Stamp, ...]) == stamps
 
 
 def test_a_candidate_s_stamp_is_mixed_to_an_agent_that_knows_two_arms():
     signer, stamps = Signer(b"k" * 32), (Stamp("a", 1, 2, Arm(3), Status.CONFIRMED),)
     text = signer.sign(SignedStamps(stamps, 5, {"a"}, 7))
-    assert signer.check(text) == (stamps, 5, {"a"}, 7)
+    assert signer.check(text) == (stamps, 5, {"a"}, 7, 0)
     (old,) = msgspec.msgpack.decode(base64.urlsafe_b64decode(text)[8:-12], type=tuple[Stamp, ...])
     assert (old.arm, old.status) == (Arm.CONTROL, Status.MIXED)
 
@@ -101,10 +102,10 @@ async def test_one_retry_to_another_agent_is_no_death():
     for agent in own, other, other:
         await agent.record(stamp)
     assert (own.dead(), other.clients.names, other.dead()) == (["web"], [], [])
+    assert not other.is_unwatched
     assert other.clients.longest_lag_us(other.clock.monotonic_us()) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stamp does not say who watches it")
 @simulated
 async def test_a_retry_is_no_death_though_the_client_did_not_name_itself_as_it_asked():
     own, other = await two_agents()
@@ -112,7 +113,16 @@ async def test_a_retry_is_no_death_though_the_client_did_not_name_itself_as_it_a
     stamp = await own.evaluate(client=None)
     for agent in own, other:
         await agent.record(stamp)
-    assert other.dead() == []
+    assert (own.dead(), own.is_unwatched, other.dead(), other.is_unwatched) == (["web"], False, [], True)
+
+
+@simulated
+async def test_a_guest_is_watched_from_its_first_call_without_another_agent_s_stamp():
+    first, second = await two_agents()
+    await second.record(await first.evaluate(client=None))
+    await second.record(await second.evaluate(client=None))
+    await second.record(await first.evaluate(client=None))
+    assert (second.is_unwatched, second.dead()) == (False, ["web"])
 
 
 @pytest.mark.parametrize("how", ["never records at the first", "uses another's stamp", "moves", "crosses"])

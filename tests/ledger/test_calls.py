@@ -1,15 +1,26 @@
 """A block waits for an agent's clients though the agent restarts, and a call's id is not taken for ever."""
 
+import asyncio
+from array import array
+from collections import Counter
+
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from switchback.ledger import calls, sealing
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Leave, Mark
-from switchback.wire.batch import decode_batch, encode_batch
+from switchback.schedule.grants import Schedule
+from switchback.wire.batch import Rows, decode_batch, encode_batch
+from switchback.wire.messages import Ack, Close, Send
 from switchback.wire.node_report import NodeReport
+from switchback.wire.stamp import Stamp, Status
 from switchback.wire.vouch import CacheReport, CallId
 from tests.ledger.driver import T0, Driver, S, rows
+from tests.server.clients import CLUSTER, RawClient, seals, started
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
 
 A, B = "0" * 31 + "a", "0" * 31 + "b"
 
@@ -105,11 +116,42 @@ def test_a_call_that_may_repeat_a_forgotten_one_is_stored_and_named(forgets, mon
     assert seal.counts["excluded"] == (11 if forgets == "for want of room" else 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A shard remembers only so many calls")
-def test_an_old_retry_counts_once(monkeypatch):
+@pytest.mark.parametrize("is_forgotten", [True, False])
+@simulated
+async def test_an_old_retry_counts_once(monkeypatch, is_forgotten):
+    """Each call has two batches. Calls that are younger than all that was forgotten count in full."""
     monkeypatch.setattr(calls, "MAX_CALLS", 8)
-    state = Driver().at(10).ledger.state
-    reports = [CacheReport(call=number, call_id=CallId(number, 0, 0)) for number in range(9)]
-    for report in reports:
-        calls.note(state, report, A)
-    assert calls.is_repeat(state, batch_of(B, 0, reports[0]))
+    world = await started()
+    await world.users.write("create", world.experiment("e", [CLUSTER], block_us=20 * S))
+    first, second = await RawClient.join(world), await RawClient.join(world)
+    await asyncio.sleep(5)
+    (plan,) = Schedule(world.histories()[0]).plans(CLUSTER, 0, true_us())
+    stamps, seqs, times_us = (Stamp("e", plan.version, 0, plan.arm, Status.CONFIRMED),), Counter(), {}
+
+    async def send(client, groups, report=None):
+        batch = decode_batch(encode_batch(client.stream, seqs[client], true_us() - 15 * S, groups))
+        seqs[client] += 1
+        client.say(Send(msgspec.msgpack.encode(replace(batch, cache=report))))
+        assert await client.next(Ack)
+
+    async def call(client, number):
+        at_us = times_us.setdefault(number, true_us() - S // 10)
+        for _ in range(2):
+            report = CacheReport(call=number, call_id=CallId(number, 0, true_us() // S))
+            await send(client, [Rows(stamps, [at_us], {"value": array("d", [1])})], report)
+
+    await call(first, 0)
+    await asyncio.sleep(2)
+    for number in range(1, 9 if is_forgotten else 8):
+        await call(first, number)
+    await call(second, 0)
+    await call(second, 100)
+    for client in first, second:
+        client.say(Close())
+    await asyncio.sleep(30)
+    await world.users.read()
+    (seal,) = (each for each in seals(world) if each.plan.block == 0)
+    assert seal.counts["included"] == seal.metrics["value"].sum == 2 * len(times_us)
+    assert {reason: sum(counts) for reason, counts in seal.excluded.items()} == (
+        {"retry": 2} if is_forgotten else {}
+    )

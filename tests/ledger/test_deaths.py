@@ -79,6 +79,27 @@ def test_a_death_cannot_hide_behind_its_stream_s_watermark(driver):
     assert [seal.deaths.listed for seal in sealed(driver)] == [(), (Death("a", "child", us(62), us(130)),)]
 
 
+@pytest.mark.parametrize(
+    ("format", "is_sealed", "counts"), [(7, False, [1, 0, 1]), (7, True, [0, 0, 1]), (6, False, [0, 1, 1])]
+)
+def test_an_inherited_death_counts_in_each_open_block_that_holds_it_and_in_no_other(
+    format, is_sealed, counts
+):
+    (driver := Driver(format)).open(0)
+    driver.open(0, "neighbour", 120 * S)
+    driver.at(60).open(1)
+    first = is_sealed and driver.ledger.seal("e", 0)
+    driver.at(70).join("a")
+    driver.at(125).send("a", 125, deaths=(wire.Death("web", us(50), us(65), is_inherited=True),))
+    seals = (
+        first or driver.ledger.seal("e", 0),
+        driver.ledger.seal("e", 1),
+        driver.ledger.seal("neighbour", 0),
+    )
+    assert [seal.deaths.count if seal.deaths else 0 for seal in seals] == counts
+    assert seals[2].deaths.listed[0].alive_us == us(50 if format == 7 else 70)
+
+
 def test_the_list_of_deaths_may_be_cut_short_but_never_their_count(driver):
     driver.send("a", 125, deaths=tuple(wire.Death(f"c{n}", us(50) - n) for n in range(MAX_LISTED_DEATHS + 5)))
     deaths = sealed(driver)[0].deaths

@@ -7,18 +7,17 @@ from pathlib import Path
 from typing import NamedTuple
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from switchback.agent.apps.clients import Clients
 from switchback.agent.apps.measurements import Sorted, to_rows
 from switchback.agent.apps.receipts import Call, Receipt, Receipts
-from switchback.agent.series.stamps import blocks_at
 from switchback.agent.stream import AgentStream, CallRows
 from switchback.agent.targets.observer import Observations, Observer
 from switchback.clock import SECOND_US
 from switchback.durable import sync
 from switchback.errors import UnavailableError
 from switchback.timing import RECORD_WINDOW_US, next_turn_us
-from switchback.wire.batch import Death
 from switchback.wire.vouch import CallId
 
 MAX_WAITING_BYTES = 16 << 20
@@ -87,7 +86,7 @@ class Shipper:
         """One that has not closed may have died since it was last heard, and no other agent may follow."""
         if self.clients.names and (now := self._stream.now()):
             heard_us = now.low_us - self.clients.longest_lag_us(self._stream.clock.monotonic_us())
-            self._stream.cut((), Observations(), 0, (heard_us, now.high_us + 1))
+            self._stream.cut((), Observations(), 0, (max(0, heard_us), now.high_us + 1))
 
     def _until_due_us(self) -> int:
         """The watermark lags, so it is not the time that must pass a block's end, but the watermark."""
@@ -102,19 +101,8 @@ class Shipper:
     def _note_dead_clients(self) -> None:
         """Rows of unnamed clients say so themselves, so an agent that nobody records through hides none."""
         if self._receipts or self.clients.has_had_any:
-            dead = self.clients.take_dead(self._stream.clock.monotonic_us())
-            self._stream.spool.note_deaths(*filter(self._keeps_its_blocks, dead))
-
-    def _keeps_its_blocks(self, death: Death) -> bool:
-        """No death is dated before its stream began, and a later block may have the other arm.
-
-        The last agent is then named in the true block, as `lost` or as `unwatched`.
-        """
-        state, born_us = self._stream.grant_state, self._stream.spool.origin.born_us
-        if death.alive_us >= born_us or not (self._stream.ready and state.fix):
-            return death.alive_us >= born_us
-        alive, born = (blocks_at(state, us + state.fix.offset_us) for us in (death.alive_us, born_us))
-        return alive == born
+            spool, dead = self._stream.spool, self.clients.take_dead(self._stream.clock.monotonic_us())
+            spool.note_deaths(*(replace(d, is_inherited=d.alive_us < spool.origin.born_us) for d in dead))
 
     def _watermark_us(self, now_us: int) -> int:
         lag_us = self.clients.longest_lag_us(self._stream.clock.monotonic_us())
@@ -169,7 +157,7 @@ class Shipper:
 def _to_spool(call: _Call, now_us: int) -> CallRows:
     call_id = CallId(_to_number(blake3(call.id.encode()).digest()), call.found.contents, now_us // SECOND_US)
     rows = to_rows(call.found.table, call.found.long_requests)
-    ends_us = [] if call.found.is_named else [each.times_us[end] for each in rows for end in (0, -1)]
+    ends_us = [] if call.found.is_watched else [each.times_us[end] for each in rows for end in (0, -1)]
     unwatched_us = (min(ends_us), max(ends_us) + 1) if ends_us else None
     return CallRows(_to_number(call.digest), call_id, rows, unwatched_us, call.found.client_asked)
 

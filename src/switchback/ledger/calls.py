@@ -4,7 +4,7 @@ Agents' streams are all in the cluster's first shard. A call belongs to the stre
 It is known by its bytes, and by its id together with its measurements. Two clients may choose one id.
 
 A shard cannot remember every call. One that may be a retry of a forgotten call is stored, since it may also
-be the only copy, and its seal names it as uncertain.
+be the only copy. Its rows are excluded, so that no estimate has them twice, and its seal names it.
 """
 
 from collections.abc import Sequence
@@ -31,23 +31,29 @@ def is_repeat(state: State, batch: Batch) -> bool:
     return is_rewritten or state.calls.get(batch.cache.call, sender) != sender
 
 
-def name_if_forgotten(state: State, batch: Batch, runs: Sequence[Run]) -> None:
-    """Call it before `note`. Every copy of a call was taken after its last measurement had finished."""
+def may_repeat(state: State, batch: Batch, shift_us: int) -> bool:
+    """Ask before `note`. Every copy of a call was taken after its last measurement had finished."""
     call_id = batch.cache.call_id if batch.cache else None
-    if call_id is None or not runs or state.forgotten_calls_s is None or _first(state, call_id):
-        return
-    from_us, last_us = min(run.first_us for run in runs), max(run.last_us for run in runs)
-    if min(call_id.taken_s, last_us // SECOND_US) <= state.forgotten_calls_s:
+    if call_id is None or not batch.groups or state.forgotten_calls_s is None or _first(state, call_id):
+        return False
+    last_us = min(max(group.last_us for group in batch.groups) + shift_us, state.at_us)
+    return min(call_id.taken_s, last_us // SECOND_US) <= state.forgotten_calls_s
+
+
+def name_if_forgotten(state: State, batch: Batch, runs: Sequence[Run], shift_us: int) -> None:
+    if may_repeat(state, batch, shift_us):
+        from_us, last_us = min(run.first_us for run in runs), max(run.last_us for run in runs)
         state.roster.add_gap(batch.stream, from_us, last_us + 1, "uncertain", batch.count)
 
 
-def note(state: State, report: CacheReport, stream: str) -> None:
+def note(state: State, report: CacheReport, stream: str, *, is_excluded: bool = False) -> None:
+    """An excluded call's id stays unknown, so that its other batches are excluded too."""
     if report.node and report.node.serves_apps:
         state.served_apps_us = state.at_us
     if report.call is None:
         return
     state.calls.setdefault(report.call, _short(stream))
-    if (call_id := report.call_id) and not _first(state, call_id):
+    if (call_id := report.call_id) and not (is_excluded or _first(state, call_id)):
         state.call_ids.pop(call_id.digest, None)
         state.call_ids[call_id.digest] = _short(stream), call_id.contents, call_id.taken_s
     if max(len(state.calls), len(state.call_ids)) > MAX_CALLS:

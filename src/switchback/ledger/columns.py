@@ -15,8 +15,15 @@ Asked = tuple[str, ...] | bool
 """The experiments that some rows' node had asked for. True for all, and False if nobody knows."""
 
 
+class RetriedStamp(Stamp, frozen=True):
+    """A confirmed stamp, as it is tallied if its rows may have been counted before. It is never stored."""
+
+
 class Dated(Protocol):
-    """What a `Deliver` says of its batch's clock."""
+    """What a `Deliver` says against its batch's stamps."""
+
+    @property
+    def may_repeat(self) -> bool: ...
 
     @property
     def clock_in_doubt(self) -> bool: ...
@@ -34,7 +41,7 @@ class Run(msgspec.Struct, frozen=True, gc=False):
     last_us: int
     """Times stop here: at the group's declared end, or at its arrival if that is earlier."""
     distrusted: Dated | None = None
-    """Its batch's record, if that has the clock in doubt for any experiment."""
+    """Its batch's record, if that excludes its rows from any experiment."""
     is_counted: bool = False
     """Its stream counts requests as they begin."""
     asked: Asked = True
@@ -67,7 +74,7 @@ def runs_of(
     runs: list[Run] = []
     is_counted = batch.unrecorded is not None
     asked = _asked(batch, watermark_us)
-    distrusted = record if record and record.clock_in_doubt else None
+    distrusted = record if record and (record.clock_in_doubt or record.may_repeat) else None
     for group in batch.groups:
         offset = runs[-1].offset + runs[-1].group.size_bytes if runs else 0
         last_us = group.last_us + shift_us
@@ -89,6 +96,8 @@ def _asked(batch: Batch, watermark_us: int) -> Asked:
 
 
 def _as_tallied(stamp: Stamp, record: Dated) -> Stamp:
+    if record.may_repeat and stamp.status is Status.CONFIRMED:
+        return RetriedStamp(stamp.experiment, stamp.version, stamp.block, stamp.arm, stamp.status)
     stands = stamp.status is not Status.CONFIRMED or record.trusts_clock(stamp.experiment)
     return stamp if stands else msgspec.structs.replace(stamp, status=Status.CLOCK)
 

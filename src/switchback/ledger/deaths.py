@@ -18,6 +18,8 @@ def take(state: State, batch: Batch, shift_us: int) -> None:
     """Call it before the stream's watermark moves.
 
     No death is dated behind that watermark. So its block is open, or else names the stream as missing.
+    But an inherited one keeps its own time, since a later block may have the other arm. If its block has
+    sealed, that names the agent which watched it, as missing or as unwatched.
     """
     stream = state.roster.streams[batch.stream]
     stream.reports_deaths |= batch.deaths is not None
@@ -31,7 +33,8 @@ def take(state: State, batch: Batch, shift_us: int) -> None:
     if batch.clients:
         clients.take(state, batch, shift_us)
     for told in batch.deaths or ():
-        alive_us = min(max(told.alive_us + shift_us, stream.watermark_us), state.at_us)
+        earliest_us = 0 if told.is_inherited else stream.watermark_us
+        alive_us = min(max(told.alive_us + shift_us, earliest_us), state.at_us)
         dead_us = state.at_us if told.dead_us is None else min(told.dead_us + shift_us, state.at_us)
         for tally in state.tallies:
             if tally.plan.start_us <= alive_us < tally.plan.end_us:

@@ -376,8 +376,8 @@ class Ledger:
         long_requests.note(state.tallies, runs, shift_us)
         if (report := batch.cache) is None:
             return
-        calls.name_if_forgotten(state, batch, runs)
-        calls.note(state, report, batch.stream)
+        calls.name_if_forgotten(state, batch, runs, shift_us)
+        calls.note(state, report, batch.stream, is_excluded=record.may_repeat)
         if own := report.driver:
             if shift_us and state.format > 5:
                 own = msgspec.structs.replace(own, from_us=own.from_us + shift_us, to_us=own.to_us + shift_us)

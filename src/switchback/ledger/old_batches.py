@@ -10,12 +10,13 @@ from msgspec import Struct, structs
 from msgspec.structs import replace
 
 from switchback.ledger.seal import Format
-from switchback.wire.batch import Batch, Dropped
+from switchback.wire.batch import Batch, Death, Dropped
 from switchback.wire.series import SourceReport, SourceState
 from switchback.wire.vouch import CacheAnswer, CacheState
 
 _FIRST_READ_IN: dict[type[Struct], dict[str, Format]] = {
     Batch: {"suspensions": 7, "clients": 7},
+    Death: {"is_inherited": 7},
     Dropped: {"node": 7},
     CacheAnswer: {"converges_us": 7},
     CacheState: {"returned_as": 6, "overwritten": 7},
@@ -39,4 +40,5 @@ def as_read_in(format: Format, batch: Batch) -> Batch:
             report = replace(
                 report, source=replace(known(source), state=source.state and known(source.state))
             )
-    return replace(known(batch), dropped=tuple(map(known, batch.dropped)), cache=report)
+    deaths = batch.deaths and tuple(map(known, batch.deaths))
+    return replace(known(batch), dropped=tuple(map(known, batch.dropped)), deaths=deaths, cache=report)

@@ -55,6 +55,8 @@ class Deliver(_Record, frozen=True, tag=4):
     """Its sender's, if the roster has another for the stream."""
     only_for: tuple[str, ...] = ()
     """If any are named, the clock is in doubt for these experiments alone."""
+    may_repeat: bool = False
+    """Its call may be a retry of one that the shard has forgotten, so its rows are excluded."""
 
     def trusts_clock(self, experiment: str) -> bool:
         return not self.clock_in_doubt or (bool(self.only_for) and experiment not in self.only_for)

@@ -193,7 +193,7 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     confirmed: tuple[int, ...]
     """Measurements by slice. Those in the kept window are included, and the rest are washout."""
     excluded: dict[str, tuple[int, ...]]
-    """Measurements by reason, then by slice. The reasons are the labels of `Status`, `no_stamp`, and
+    """Measurements by reason, then by slice. The reasons are the labels of `Status`, `no_stamp`, `retry`, and
     `wrong_stamp` for a stamp that claims confirmation but disagrees with the schedule."""
     metrics: dict[str, MetricSummary]
     doubts: tuple[Doubt, ...] = ()

@@ -9,6 +9,7 @@ from operator import add, attrgetter
 
 import msgspec
 
+from switchback.ledger.columns import RetriedStamp
 from switchback.ledger.seal import (
     Clients,
     Death,
@@ -45,6 +46,8 @@ def exclusion(stamp: Stamp | None, plan: BlockPlan) -> str | None:
         return "no_stamp"
     if stamp.status != Status.CONFIRMED:
         return stamp.status.label
+    if isinstance(stamp, RetriedStamp):
+        return "retry"
     if stamp.block != plan.block:
         return Status.MIXED.label
     if (stamp.version, stamp.arm) != (plan.version, plan.arm):

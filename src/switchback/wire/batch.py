@@ -54,6 +54,8 @@ _NOISY_PLANES = {"I": 1, "B": 0, "f": 3, "d": 6}
 FEWEST_ROWS_FOR_BLOCKS = 100
 _MAX_BLOCKS = 12
 """Each gives up the GIL, and a busy thread may keep it for 5 ms."""
+_AnyTime = Annotated[int, Meta(gt=-(1 << 53), lt=1 << 53)]
+"""A spool notes deaths on the monotonic clock, where a time before the boot is negative."""
 
 
 class Packing(NamedTuple):
@@ -139,10 +141,12 @@ class Death(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_default
 
     node: Label
     """The stream's own name, or that of a child or a client which it speaks for."""
-    alive_us: Instant
+    alive_us: _AnyTime
     """Its last sign of life. The death counts in the block that holds this."""
-    dead_us: Instant | None = None
+    dead_us: _AnyTime | None = None
     """When it was first known to be dead. If None, the batch's arrival."""
+    is_inherited: bool = False
+    """It died before the stream began, so no watermark of the stream has said that it lived."""
 
 
 class Unrecorded(msgspec.Struct, frozen=True, array_like=True, gc=False):

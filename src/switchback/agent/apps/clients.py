@@ -4,8 +4,8 @@ HTTP has no lasting connection, so a death cannot be seen. A client that names i
 and to say when it closes. Blocks then wait for it, and if it falls silent, that is a death.
 One that is behind is alive, and blocks wait until it has caught up.
 
-A client is a guest while the stamps of all its calls say that another agent watches it, as a retry's do. Its
-silence is no death here.
+A client is a guest while the stamps of all its calls say that another agent watches it, or may, as a retry's
+do. Its silence is no death here. Unless that agent said that it does, the guest's block is unwatched.
 """
 
 from collections import OrderedDict

@@ -12,10 +12,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from switchback.agent.apps.clients import MAX_CLIENTS, Clients
-from switchback.clock import SECOND_US, Clock
-
-KEPT_US = 300 * SECOND_US
-"""After this, a client's block has probably ended, and no other may have its death."""
+from switchback.clock import Clock
 
 
 def keep_clients(state_dir: Path, clients: Clients, clock: Clock) -> None:
@@ -25,8 +22,8 @@ def keep_clients(state_dir: Path, clients: Clients, clock: Clock) -> None:
         with contextlib.suppress(OSError):
             name = path.read_bytes().decode(errors="replace")
             silent_us = wall_us - path.stat().st_mtime_ns // 1000
-            if path == _file_of(folder, name) and 0 <= silent_us <= KEPT_US:
-                left.append((max(0, now_us - silent_us), name))
+            if path == _file_of(folder, name) and silent_us >= 0:
+                left.append((now_us - silent_us, name))  # Negative, if it was before a reboot.
             else:
                 path.unlink()
     for alive_us, name in sorted(left)[-MAX_CLIENTS:]:

@@ -18,7 +18,7 @@ from zlib import crc32
 import msgspec
 from msgspec import Meta
 
-from switchback.agent.apps.signed_stamps import SignedStamps, Signer, client_number
+from switchback.agent.apps.signed_stamps import SignedStamps, Signer
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.timing import IN_FLIGHT_US, LONGEST_REQUEST_US
@@ -66,7 +66,7 @@ class Sorted(msgspec.Struct):
     stale: int = 0
     contents: int = 0
     """A checksum of the measurements, which neither their order nor the way they were written changes."""
-    is_named: bool = False
+    is_watched: bool = False
     """Its client's death would be seen."""
     asked: set[str] = set()
     """The experiments that its stamps say were asked for."""
@@ -93,16 +93,13 @@ def parse(body: bytes) -> RecordCall:
         ) from error
 
 
-def is_watched_already(call: RecordCall, signer: Signer) -> bool:
-    """Whether the agent that gave out the call's last stamp would tell of its client's death."""
+def last_stamp(call: RecordCall, signer: Signer) -> SignedStamps | None:
     stamp = next((each.stamp for each in reversed(call.measurements) if each.stamp), ())
-    signed = _merge([stamp] if isinstance(stamp, str) else stamp, signer)
-    return bool(signed and call.client and signed.watched == client_number(call.client))
+    return _merge([stamp] if isinstance(stamp, str) else stamp, signer)
 
 
 def sort_out(call: RecordCall, signer: Signer, now_us: int, wall_us: int, into: Sorted) -> Iterator[None]:
     """Pauses now and then, since evaluations wait on the same thread, and they are on requests' paths."""
-    into.is_named = call.client is not None
     for index, each in enumerate(call.measurements):
         if index % _ROWS_A_TURN == 0:
             yield

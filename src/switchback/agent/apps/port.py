@@ -12,7 +12,7 @@ from blake3 import blake3
 from switchback.agent.apps.measurements import (
     RecordCall,
     Sorted,
-    is_watched_already,
+    last_stamp,
     parse,
     sort_out,
     well_formed,
@@ -101,6 +101,10 @@ class Port:
         """Of those, the ones that were asked for here. Any client with no name may have done so."""
 
     @property
+    def _number(self) -> int:
+        return client_number(self._stream.spool.origin.stream)
+
+    @property
     def asked(self) -> tuple[str, ...] | None:
         granted = (grant.name for grant in self._stream.grant_state.experiments)
         return self._asks.so_far(granted, self._clock.monotonic_us())
@@ -158,7 +162,8 @@ class Port:
         so_far = self._note_asked(client, moment.experiments_of(key))
         self._evaluated |= so_far
         issued_us = grant_state.fix.at(now_us).middle_us
-        signed = self._signer.sign(SignedStamps(moment.stamps, issued_us, so_far, watched))
+        nameless_at = 0 if client else self._number
+        signed = self._signer.sign(SignedStamps(moment.stamps, issued_us, so_far, watched, nameless_at))
         if key is None:
             flags = [flag for each in moment.keys() if (flag := moment.answer(each, signed))]  # noqa: SIM118
             return answer(200, Flags(flags, {"stamp": signed}))
@@ -179,13 +184,20 @@ class Port:
         body = await read_body(request, MAX_BODY_BYTES)
         call = parse(body)
         if not call.client:
-            return await self._spool(call, body)
+            return await self._spool(call, body, False)
         clients, due_ms = self._shipper.clients, (self._clock.wall_us() - RECORD_WINDOW_US) / 1000
-        clients.hear(call.client, self._clock.monotonic_us(), as_guest=self._is_guest(call))
+        has_stamps = any(each.stamp for each in call.measurements)
+        signed = last_stamp(call, self._signer) if has_stamps and self._follow_key() else None
+        is_watched_elsewhere = bool(signed and signed.watched == client_number(call.client))
+        may_be_watched_elsewhere = bool(signed and signed.nameless_at not in (0, self._number))
+        clients.hear(
+            call.client, self._clock.monotonic_us(), as_guest=is_watched_elsewhere or may_be_watched_elsewhere
+        )
         try:
-            response = (
-                await self._spool(call, body) if call.measurements else answer(202, Recorded(0, 0, 0, False))
-            )
+            if call.measurements:
+                response = await self._spool(call, body, is_watched_elsewhere or clients.watches(call.client))
+            else:
+                response = answer(202, Recorded(0, 0, 0, False))
         finally:
             if call.closing:
                 clients.forget(call.client)
@@ -193,17 +205,10 @@ class Port:
             clients.note_caught_up(call.client, self._clock.monotonic_us())
         return response
 
-    def _is_guest(self, call: RecordCall) -> bool:
-        return (
-            any(each.stamp for each in call.measurements)
-            and self._follow_key()
-            and is_watched_already(call, self._signer)
-        )
-
-    async def _spool(self, call: RecordCall, body: bytes) -> web.Response:
+    async def _spool(self, call: RecordCall, body: bytes, is_watched: bool) -> web.Response:
         if not self._follow_key() or (now := self._stream.now()) is None:
             raise UnavailableError("The agent has not reached a Switchback server yet. Try again.")
-        found = Sorted()
+        found = Sorted(is_watched=is_watched)
         for _ in sort_out(call, self._signer, now.middle_us, self._clock.wall_us(), found):
             await asyncio.sleep(0)
         self._evaluated &= self._asks.names

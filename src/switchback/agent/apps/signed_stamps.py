@@ -32,6 +32,8 @@ class SignedStamps(NamedTuple):
     """The experiments that its client had asked for. Only those with a stamp are carried."""
     watched: int = 0
     """The `client_number` of the client that it was given to, if that agent would tell of its death."""
+    nameless_at: int = 0
+    """The number of the agent that gave it out, if its client gave no name. That agent may watch it."""
 
 
 class _Carried(Stamp, frozen=True):
@@ -41,6 +43,7 @@ class _Carried(Stamp, frozen=True):
     watched: int = 0
     candidate: tuple[Arm, Status] | None = None
     """The true ones, for an arm that an agent of 0.7.0 or earlier does not know. That reads it as mixed."""
+    nameless_at: int = 0
 
 
 _decoder = msgspec.msgpack.Decoder(tuple[_Carried, ...])
@@ -65,7 +68,7 @@ class Signer:
             self._secret, self._keys = secret, [key, *self._keys[:1]]
 
     def sign(self, signed: SignedStamps) -> str:
-        carried = [_carried(each, each.experiment in signed.asked, signed.watched) for each in signed.stamps]
+        carried = [_carried(each, signed) for each in signed.stamps]
         body = _FORMAT + signed.issued_us.to_bytes(_TIME_BYTES) + msgspec.msgpack.encode(carried)
         return base64.urlsafe_b64encode(body + _tag(body, self._keys[0])).decode()
 
@@ -78,26 +81,29 @@ class Signer:
         is_signed = any(hmac.compare_digest(tag, _tag(body, key)) for key in self._keys)
         if not (body.startswith(_FORMAT) and is_signed):
             return None
-        stamps, asked, watched = _read(body[1 + _TIME_BYTES :])
-        return SignedStamps(stamps, int.from_bytes(body[1 : 1 + _TIME_BYTES]), asked, watched)
+        stamps, asked, watched, nameless_at = _read(body[1 + _TIME_BYTES :])
+        return SignedStamps(stamps, int.from_bytes(body[1 : 1 + _TIME_BYTES]), asked, watched, nameless_at)
 
 
-def _carried(stamp: Stamp, is_asked: bool, watched: int) -> _Carried:
-    name, version, block, arm, status = astuple(stamp)
+def _carried(stamp: Stamp, signed: SignedStamps) -> _Carried:
+    (name, version, block, arm, status), candidate = astuple(stamp), None
     if arm > Arm.TREATMENT:
-        return _Carried(name, version, block, Arm.CONTROL, Status.MIXED, is_asked, watched, (arm, status))
-    return _Carried(name, version, block, arm, status, is_asked, watched)
+        arm, status, candidate = Arm.CONTROL, Status.MIXED, (arm, status)
+    is_asked = name in signed.asked
+    return _Carried(
+        name, version, block, arm, status, is_asked, signed.watched, candidate, signed.nameless_at
+    )
 
 
 @lru_cache(maxsize=256)
-def _read(data: bytes) -> tuple[tuple[Stamp, ...], frozenset[str], int]:
+def _read(data: bytes) -> tuple[tuple[Stamp, ...], frozenset[str], int, int]:
     carried = _decoder.decode(data)
     stamps = tuple(
         Stamp(each.experiment, each.version, each.block, *(each.candidate or (each.arm, each.status)))
         for each in carried
     )
     asked = frozenset(each.experiment for each in carried if each.is_asked)
-    return stamps, asked, carried[0].watched if carried else 0
+    return (stamps, asked, carried[0].watched, carried[0].nameless_at) if carried else (stamps, asked, 0, 0)
 
 
 def _tag(body: bytes, key: bytes) -> bytes:

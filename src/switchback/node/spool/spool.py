@@ -46,7 +46,7 @@ def page_name(number: int) -> str:
 
 def _shifted(death: Death, offset_us: int) -> Death:
     dead_us = death.dead_us and max(0, death.dead_us + offset_us)
-    return Death(death.node, max(0, death.alive_us + offset_us), dead_us)
+    return Death(death.node, max(0, death.alive_us + offset_us), dead_us, death.is_inherited)
 
 
 class Spool:

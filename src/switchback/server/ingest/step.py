@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from switchback.errors import FormatError
-from switchback.ledger.calls import is_repeat
+from switchback.ledger.calls import is_repeat, may_repeat
 from switchback.ledger.columns import runs_of, shift_of
 from switchback.ledger.dedupe import DedupeMark, answer_bytes
 from switchback.ledger.ledger import Ledger
@@ -345,6 +345,8 @@ class StepBuilder:
             copy_of = checksum_of(batch, send.batch)
             batch, planes = replace(batch, format=2, groups=(), payload=b"", copy_of=copy_of), b""
             record = replace(record, batch=msgspec.msgpack.encode(batch))
+        elif may_repeat(state, batch, shift_of(batch, send.shift_us)):
+            record = replace(record, may_repeat=True)
         self.records.append(record)
         if notes := self._ledger.deliver(record, batch, planes):
             self.reports += notes
