@@ -43,9 +43,13 @@ def test_a_team_sees_and_changes_nothing_of_anothers(one_server, cli, tmp_path):
                 assert node.flush(60)
 
         record()
-        as_team("apply", file_of(tmp_path, "ours", "a-1", "a-empty"))
-        cli("apply", file_of(tmp_path, "hidden", "hidden-1", "hidden-empty"))
-        cli("apply", file_of(tmp_path, "shared", "a-1", "hidden-2"))
+        ours = file_of(tmp_path, "ours", "a-1", "a-empty")
+        assert "No node of a-1 records never_recorded" in as_team("apply", ours, check=False).stderr
+        assert json.loads(cli("list", "--json").stdout) == []
+        as_team("apply", "--no-check", ours)
+        assert "Nothing changed" in as_team("apply", ours).stdout
+        cli("create", file_of(tmp_path, "hidden", "hidden-1", "hidden-empty"))
+        cli("create", file_of(tmp_path, "shared", "a-1", "hidden-2"))
         cli("apply", file_of(tmp_path, "hidden-unborn", "hidden-3"))
         cli("halt", "hidden-unborn", check=False)
         until(lambda: record() or len(json.loads(cli("blocks", "hidden", "--json").stdout)) > 4)
@@ -71,9 +75,9 @@ def test_a_team_sees_and_changes_nothing_of_anothers(one_server, cli, tmp_path):
         for command in "apply", "create", "edit":
             for name, cluster in ("hidden", "a-1"), ("ours", "hidden-1"), ("new", "hidden-1"):
                 assert as_team(command, file_of(tmp_path, name, cluster), check=False).returncode == 1
-        for command in "apply", "create":
+        for command in ["apply", "--no-check"], ["create"]:
             for name in "hidden", "hidden-unborn", "shared":
-                said = as_team(command, file_of(tmp_path, name, "a-1"), check=False).stderr
+                said = as_team(*command, file_of(tmp_path, name, "a-1"), check=False).stderr
                 assert " ".join(said.split()).endswith(f": {name} is taken. Choose a new name."), said
         as_team("halt", "shared", "--reason", "it hurts <us>")
     states = {
@@ -96,8 +100,10 @@ def test_a_job_does_not_ship_what_somebody_halted(one_server, cli, tmp_path):
             for request in (node.begin() for node in nodes):
                 request.record(x=20 if request.arm("good") == "treatment" else 30)
     cli("halt", "good", "--reason", "an incident")
-    done = cli("results", "good", "--wait", "--exit-code", "--json", check=False)
-    assert done.returncode == (12 if json.loads(done.stdout)["verdict"] == "withheld" else 11), done.stdout
+    for options in ["--wait"], []:
+        done = cli("results", "good", *options, "--exit-code", "--json", check=False)
+        withheld = json.loads(done.stdout)["verdict"] == "withheld"
+        assert done.returncode == (12 if withheld else 11), done.stdout
 
 
 def test_a_job_applies_a_file_and_waits_for_its_last_seal(one_server, cli, tmp_path):

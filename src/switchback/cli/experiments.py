@@ -54,13 +54,7 @@ def create(file: BinaryIO, check: bool, caches: bool, offline: bool, force: bool
     if caches and offline:
         raise InputError("--caches asks the agents, so it cannot go with --offline.")
     if check:
-        try:
-            rules.check_sealing_rate(experiment)
-            rules.check_counters(experiment)
-            experiment = rules.with_like_arms(experiment)
-            opened(experiment)
-        except InputError as error:
-            raise InputError(f"{file.name}: {error}") from error
+        experiment = _checked(experiment, file)
         return _show_check(experiment, read.starts_now, _findings(experiment, caches, offline), as_json)
     _show_change(_submit("/v1/experiments", read, file, force), read, as_json)
 
@@ -77,17 +71,49 @@ def edit(file: BinaryIO, force: bool, as_json: bool) -> None:
 
 @click.command()
 @file_argument
+@click.option("--no-check", is_flag=True, help="Create it even if `create --check` finds a problem.")
 @force_option
 @json_option
-def apply(file: BinaryIO, force: bool, as_json: bool) -> None:
-    """Create the experiment in FILE, or edit it if it exists. It is safe to repeat."""
+def apply(file: BinaryIO, no_check: bool, force: bool, as_json: bool) -> None:
+    """Create the experiment in FILE, or edit it if it exists. It is safe to repeat.
+
+    A new experiment must pass `create --check`.
+    """
     read = _read(file)
+    if not no_check and not _exists(read):
+        found = check_fleet(_checked(read.experiment, file), Client(), needs_caches=False)
+        # A racing `apply` may have started it meanwhile, and its agents are then off control.
+        if found.problems and not _exists(read):
+            raise SwitchbackError(itemized(f"{read.experiment.name} cannot run yet.", found.problems))
+        for title, lines in ("Warnings:", found.warnings), ("Not checked:", found.unchecked):
+            if lines:
+                note(itemized(title, lines))
     _show_change(_submit(f"{_path(read)}/apply", read, file, force), read, as_json)
     if not as_json and (summary := Client().get(_path(read), type=Summary)).state not in (
         "waiting",
         "running",
     ):
         say(f"{_state(summary)} To run it again, give it a new name.")
+
+
+def _checked(experiment: Experiment, file: BinaryIO) -> Experiment:
+    """As a server would store it, if it passes the rules that need no server."""
+    try:
+        rules.check_sealing_rate(experiment)
+        rules.check_counters(experiment)
+        experiment = rules.with_like_arms(experiment)
+        opened(experiment)
+    except InputError as error:
+        raise InputError(f"{file.name}: {error}") from error
+    return experiment
+
+
+def _exists(read: ExperimentFile) -> bool:
+    try:
+        Client().get(_path(read))
+    except NotFoundError:
+        return False
+    return True
 
 
 def _path(read: ExperimentFile) -> str:

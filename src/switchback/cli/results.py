@@ -71,15 +71,17 @@ def results_command(
     # Imported here so that `analyze`, which shares this module's words, does not load TLS.
     from switchback.cli.client import Client, segment
     from switchback.cli.run_end import wait_for_end
+    from switchback.schedule.views import Summary
 
     standing, query = None, "" if settles_within_us is None else f"?settles_within_us={settles_within_us}"
     if html and query:
         raise InputError(
             "A report shows the experiment as it is stored. Leave out --html or --settles-within."
         )
-    was_halted = wait and wait_for_end(Client(), name)
+    if wait:
+        wait_for_end(Client(), name)
+    root = f"/v1/experiments/{segment(name)}"
     if html is None:
-        root = f"/v1/experiments/{segment(name)}"
         with ThreadPoolExecutor(1) as beside:
             asked = None if as_json else beside.submit(Client().get, f"{root}/standing")
             results = Client().get(f"{root}/results{query}", type=Results)
@@ -93,7 +95,7 @@ def results_command(
         results, standing = view.results, view.standing
     breakdown = None
     if by is not None:
-        found = Client().get(f"/v1/experiments/{segment(name)}/breakdowns", type=list[Breakdown])
+        found = Client().get(f"{root}/breakdowns", type=list[Breakdown])
         if not (breakdown := next((each for each in found if each.label == by), None)):
             known = ", ".join(each.label for each in found) or "none"
             raise NotFoundError(
@@ -102,8 +104,10 @@ def results_command(
             )
     show(results, detail, as_json, standing, breakdown)
     if exit_code:
-        so_far = results.only_so_far or (results.verdict == "better" and was_halted)
-        sys.exit(EXIT_CODES["undecided" if so_far else results.verdict])
+        if results.verdict == "better" and Client().get(root, type=Summary).state == "halted":
+            note(f"Somebody halted {clean(name)}, so no job should ship it unasked. The exit code is 11.")
+            sys.exit(EXIT_CODES["undecided"])
+        sys.exit(EXIT_CODES["undecided" if results.only_so_far else results.verdict])
 
 
 def show(

@@ -13,15 +13,15 @@ from switchback.wording.format import instant
 POLL_S = 2.0
 
 
-def wait_for_end(client: Client, name: str) -> bool:
-    """Return whether it was halted. Once a server has answered, it outlasts any outage."""
+def wait_for_end(client: Client, name: str) -> None:
+    """Once a server has answered, it outlasts any outage."""
     path, said = f"/v1/experiments/{segment(name)}", list[str]()
     client.get(path)
     while True:
         try:
             summary = client.get(path, type=Summary)
             if not (lines := _waits_for(client, path, summary)):
-                return summary.state == "halted"
+                return
         except UnavailableError:
             lines = ["No server answers. Still waiting."]
         if len(lines) != len(said) or lines[0] != said[0]:  # The others hold times, which always differ.
