@@ -2,6 +2,7 @@
 
 # ruff: noqa: DTZ001, F811
 
+import gzip
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -226,3 +227,29 @@ def test_a_decimal_that_could_be_a_round_burst_saved_again_is_refused(run, answe
     assert "decimal or thousands" in run(text).stderr
     decimal, burst = (answer(text.replace(",12.5\n", f",{each}\n")) for each in ("12.5000", "12500"))
     assert decimal["effect"] != burst["effect"]
+
+
+def test_a_file_that_is_cut_inside_its_last_number_is_refused(run, answer):
+    whole = FLEET.rstrip()
+    assert answer(whole) == answer(FLEET)
+    cut = whole[: whole.rindex(".") - 1]
+    assert "may be cut short" in run(cut).stderr
+    assert answer(cut + "\n")["effect"] != answer(FLEET)["effect"]
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (gzip.compress(FLEET.encode()), "is compressed"),
+        (b"PK\x03\x04\x14\x00", "is a workbook"),
+        ('[\n {"cluster": "a", "block": 0}]', "is JSON"),
+        ('{"cluster": "a"}\n{"cluster": "b"}\n', "is JSON"),
+    ],
+    ids=["gzip", "xlsx", "json", "json lines"],
+)
+def test_another_format_is_refused_by_its_name(run, content, cause):
+    assert cause in run(content).stderr
+
+
+def test_a_title_in_brackets_is_no_json(answer):
+    assert answer("[Draft] results\n" + FLEET) == answer(FLEET)

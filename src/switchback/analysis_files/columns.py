@@ -26,9 +26,19 @@ _STYLES = {
 
 class Columns:
     def __init__(
-        self, source: str, columns: dict[str, Any], unit: str, first: int, delimiter: str = ","
+        self,
+        source: str,
+        columns: dict[str, Any],
+        unit: str,
+        first: int,
+        delimiter: str = ",",
+        unended: str | None = None,
     ) -> None:
-        """`first` is the number of the first row, as a `unit` of the file. Blank rows are dropped."""
+        """`first` is the number of the first row, as a `unit` of the file. Blank rows are dropped.
+
+        `unended` is the column in which the file stops, if no line break follows.
+        """
+        self._unended = unended
         self._source, self._unit, self._delimiter = source, unit, delimiter
         self._columns = {name: _plain(column) for name, column in columns.items()}
         blank = np.logical_and.reduce(
@@ -110,6 +120,20 @@ class Columns:
                 )
                 self.refuse(np.nan_to_num(point) != np.nan_to_num(comma), problem, name)
         return next(iter(readings.values()))
+
+    def refuse_cut(self, name: str, values: Floats, cluster: Integers) -> None:
+        """Many programs end a file with no line break, and so does a cut. If the last number is in the range
+        of its cluster's others, a cut could move the result no more than noise does."""
+        if name != self._unended:
+            return
+        sizes = np.abs(np.nan_to_num(values))
+        others = sizes[:-1][(cluster[:-1] == cluster[-1]) & (sizes[:-1] > 0)]
+        if sizes[-1] and len(others) and not others.min() / 2 <= sizes[-1] <= others.max() * 2:
+            problem = (
+                "is unlike the rest of its cluster, and no line break follows it, so the file may be cut "
+                "short. Export it again. If it is whole, add an empty line"
+            )
+            self.refuse(np.arange(len(sizes)) == len(sizes) - 1, problem, name)
 
     def refuse_thousands(self, name: str, values: Floats, per: Floats | float = 1.0) -> None:
         """A program that read 923, 1.009 and 1.010 as decimals saves them as 923, 1.009 and 1.01.

@@ -19,6 +19,12 @@ HEADER_BYTES = 1 << 16
 """The header must lie within this much of the file."""
 SHEET_ROWS = 1 << 20
 """The most that a spreadsheet holds. It drops the rest of a longer file."""
+OTHER_FORMATS = {
+    rb"\x1f\x8b|\x28\xb5\x2f\xfd|\xfd7zXZ|BZh\d1AY": "is compressed. Unpack it first",
+    rb"PK\x03\x04": "is a workbook or a zip archive. Save it as CSV UTF-8, or unpack it",
+    rb'(\xef\xbb\xbf)?\s*(\[\s*\[|(\[\s*)?\{)\s*"': "is JSON. Export it as CSV or Parquet",
+}
+"""By how they begin, so that the error names the cause."""
 
 
 def read_columns(path: Path, required: tuple[str, ...]) -> Columns:
@@ -52,6 +58,9 @@ def _read_parquet(source: str, data: bytes, required: tuple[str, ...]) -> Column
 
 
 def _read_csv(source: str, data: bytes, required: tuple[str, ...]) -> Columns:
+    for start, problem in OTHER_FORMATS.items():
+        if re.match(start, data):
+            raise InputError(f"{source} {problem}.")
     line, delimiter, header = _find_header(source, data)
     found = _positions(source, header, required)
     numbered = {name: str(at) for name, at in found.items()}
@@ -106,7 +115,10 @@ def _read_csv(source: str, data: bytes, required: tuple[str, ...]) -> Columns:
             f"{source} has exactly {SHEET_ROWS:,} lines, which is where a spreadsheet cuts a file off. "
             "Export it again without one. If it is whole, add an empty line."
         )
-    return Columns(source, {name: table[at] for name, at in numbered.items()}, "line", line + 1, delimiter)
+    columns = {name: table[at] for name, at in numbered.items()}
+    last = next((name for name, at in found.items() if at == len(header) - 1), None)
+    unended = None if data.endswith((b"\n", b"\r")) else last
+    return Columns(source, columns, "line", line + 1, delimiter, unended)
 
 
 def _copy_for_arrow(data: bytes) -> Any:
