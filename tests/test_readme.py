@@ -1,4 +1,4 @@
-"""The README's own steps work, as they are written there."""
+"""The steps of docs/first-experiment.md work, as they are written there."""
 
 import os
 import re
@@ -8,7 +8,9 @@ from pathlib import Path
 
 from switchback.config import load_config
 
-BLOCKS = re.findall(r"```\w+\n(.*?)```", (Path(__file__).parents[1] / "README.md").read_text(), re.DOTALL)
+BLOCKS = re.findall(
+    r"```\w+\n(.*?)```", (Path(__file__).parents[1] / "docs/first-experiment.md").read_text(), re.DOTALL
+)
 USERS_CODE = """
 import types
 def serve(query, policy):
