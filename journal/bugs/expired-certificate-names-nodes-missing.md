@@ -1,4 +1,4 @@
-# Servers with an expired certificate sealed without the nodes that it kept out (open)
+# Servers with an expired certificate sealed without the nodes that it kept out
 
 **Found by** a model tester of the operator's tools.
 
@@ -6,7 +6,9 @@
 
 **Cause.** Only a start or a renewal looked at the dates, and open connections outlast them.
 
-**Fix.** None yet. We had the launcher stop its server until the certificate was renewed, and the tester's script then passed. But a second model tester showed that
-a wall clock which is ahead then stops a sound server, so that nobody can halt. That is worse, and it was undone. Doors could count the handshakes that nodes refuse instead.
+**Fix.** A server whose certificate has expired says in its heartbeat that it takes no nodes. While none does, no silence counts, as when no door runs. So a wrong clock only delays seals.
 
-**Test.** `test_a_server_stops_while_its_certificate_has_expired` is expected to fail.
+**What failed.** We had the launcher stop its server until the certificate was renewed, and the tester's script then passed. But a second model tester showed that
+a wall clock which is ahead then stops a sound server, so that nobody can halt. That is worse, and it was undone.
+
+**Test.** `tests/server/test_expired_certificate.py`.

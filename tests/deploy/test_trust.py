@@ -1,17 +1,16 @@
 """Changes to what is trusted, and long lists of authorities."""
 
 import asyncio
-import contextlib
 import ssl
 import threading
 from contextlib import suppress
 from socket import create_server
-from types import SimpleNamespace
 
 import msgspec
 import pytest
+from cryptography.x509 import load_pem_x509_certificate
 
-from switchback.deploy import launcher, rotation
+from switchback.deploy import rotation
 from switchback.deploy.admission import write_admitted
 from switchback.deploy.certificates import issue, issue_for_agents, new_authority
 from switchback.deploy.etcd import guard
@@ -23,7 +22,9 @@ from switchback.deploy.ports import free_ports
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
 from switchback.node.spool.orphans import cluster_spools_path
+from switchback.schedule.durations import instant_us
 from switchback.segments.bucket import Bucket
+from switchback.server.certificate import certificate_ends_us
 from tests.deploy.test_changes import run_machine
 from tests.storage.tls import Tls
 from tests.waiting import until
@@ -149,30 +150,11 @@ async def test_a_member_that_failed_looks_again_for_those_of_an_earlier_release(
         assert len(looks) == member._failures
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It seals on without the nodes that it keeps out."
-)
-async def test_a_server_stops_while_its_certificate_has_expired(tmp_path, monkeypatch):
+def test_a_server_knows_when_a_certificate_of_your_own_expires(tmp_path):
     make_bundles(install := Install(tmp_path / "prod"), SERVERS)
-    bundle, events = install.bundle(SERVERS[0].name), []
+    bundle = install.bundle(SERVERS[0].name)
+    assert certificate_ends_us(bundle.settings(tmp_path / "data", "127.0.0.1")) is None
     for link in bundle.own_files:
         link.symlink_to(bundle.identity_file)
-
-    @contextlib.asynccontextmanager
-    async def server(*_, **__):
-        events.append("started")
-        monkeypatch.setattr(launcher, "time", SimpleNamespace(time=lambda: 1e12, monotonic=lambda: 0))
-        yield SimpleNamespace(wait=asyncio.Event().wait)
-        events.append("stopped")
-
-    monkeypatch.setattr(launcher, "child", server)
-    monkeypatch.setattr(launcher, "RENEWAL_POLL_S", 0)
-    machine = launcher.Launcher(bundle, tmp_path / "data", "127.0.0.1")
-    machine._let_serve = lambda *_: asyncio.Event().wait()
-    keeping = asyncio.create_task(machine._keep_server(None))
-    for _ in range(100):
-        await asyncio.sleep(0)
-    seen = list(events)
-    keeping.cancel()
-    await asyncio.wait([keeping])
-    assert seen == ["started", "stopped"]
+    ends = load_pem_x509_certificate(bundle.identity_file.read_bytes()).not_valid_after_utc
+    assert certificate_ends_us(bundle.settings(tmp_path / "data", "127.0.0.1")) == instant_us(ends)

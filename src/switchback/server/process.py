@@ -22,6 +22,7 @@ from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.store import Peer, SegmentStore
 from switchback.server.catalog.restore_state import RESTORE, restoration_in, revisions_before
+from switchback.server.certificate import certificate_ends_us
 from switchback.server.core import Core
 from switchback.server.http import base
 from switchback.server.placement.heartbeat import Member
@@ -90,6 +91,8 @@ class Process:
         cleanup.push_async_callback(self.transport.close)
         seats = zip(settings.etcd_servers, settings.etcd_zones, strict=False)
         self.membership = Membership(identity, [Peer(name, "", False, zone) for name, zone in seats])
+        if is_main:
+            self.membership.certificate_ends_us = certificate_ends_us(settings)
 
     def remote_segments(self) -> SegmentStore:
         """For a process that does not keep the disk."""

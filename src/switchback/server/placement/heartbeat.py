@@ -87,6 +87,7 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True):
     door_lag_s: int = 0
     """For how long one of its doors has not answered it, if that is overdue."""
     takes_nodes: bool = True
+    """It has a door, and its certificate has not expired."""
     reads_format: int = 3
     """The newest ledger format that its release knows."""
     writes_format: int = 0

@@ -167,7 +167,7 @@ class HeartbeatLoop:
         heartbeat = self._heartbeat()
         put = {self._key: msgspec.msgpack.encode(heartbeat), **self._time.puts()}
         asked_for = heartbeat.loads.keys() - self._assignment.owners.keys()
-        paths = heartbeat.cannot_call, heartbeat.kept_out, heartbeat.door_lag_s
+        paths = heartbeat.cannot_call, heartbeat.kept_out, heartbeat.door_lag_s, heartbeat.takes_nodes
         gist = (
             heartbeat.since_revision,
             heartbeat.has_time,
@@ -245,7 +245,7 @@ class HeartbeatLoop:
             cannot_call=tuple(sorted(contact.apart.union(*(report.cannot_call for report in reports)))),
             kept_out=tuple(sorted({tag for report in reports for tag in report.kept_out})),
             door_lag_s=self._workers.lag_s("door"),
-            takes_nodes="door" not in self._workers.lacking(),
+            takes_nodes="door" not in self._workers.lacking() and not self._membership.has_expired(now),
             reads_format=LATEST_FORMAT,
             writes_format=LATEST_FORMAT if self._gate.is_open else 0,
         )

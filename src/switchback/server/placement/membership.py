@@ -4,6 +4,7 @@ import logging
 from collections.abc import Sequence
 from zlib import crc32
 
+from switchback.clock import Interval
 from switchback.segments.store import Peer
 from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.heartbeat import Member
@@ -20,6 +21,11 @@ class Membership:
         self.assignment = Assignment()
         self.phase_s = crc32(identity.server.encode()) % 1000 / 1000
         """When in each second its server makes its heartbeat and its calls."""
+        self.certificate_ends_us: int | None = None
+
+    def has_expired(self, now: Interval | None) -> bool:
+        """Whether its certificate has."""
+        return bool(now and self.certificate_ends_us and self.certificate_ends_us <= now.high_us)
 
     @property
     def members(self) -> dict[str, Member]:
