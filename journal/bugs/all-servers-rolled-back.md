@@ -28,13 +28,33 @@ Nodes remember what was acknowledged, so they are the witnesses. `server/ingest/
 
 Without the higher revisions, nodes refuse the halt itself, since their last grant seems later.
 
+## A late witness
+
+The first fix named only unsealed blocks. If no node came back within `missing_after`, blocks were sealed again with every node missing, and stood.
+
+| Option | Why not, or how |
+|---|---|
+| Name blocks as lost whenever no node returns after a restart | It needs no witness. But an ordinary crash of a server and of its only node would then lose acknowledged rows from their seals. |
+| Doubt every seal after the witness's watermark in the log | A stream that was born in the lost history has none, and sound seals follow any watermark. |
+| A note at each start of all servers | No server knows that the others started with it, and revisions repeat after a rollback, so nothing says which start it was. |
+| **Date the Ack in its signature** | The lost history gave it after the disks' last write, and before the servers came back. The node cannot choose it, and neither the wire nor the spool changes. It costs 11 to 19 bytes an Ack. |
+
+`server/ingest/sealed_again.py` has the rules. One server walks every chain of reports, since a cluster whose experiments are over may have no owner.
+A seal that was drafted before the key `rollback` could still commit after it, and so behind that walk. Such a step is now dropped.
+
+## Apps that stopped in order
+
+Stop the apps, stop the servers, put snapshots back, start everything: that is the usual order, and it left no witness, since a closed stream leaves no spool.
+Keeping the spool would have its neighbours adopt it at once. So a stream leaves a note of its last Ack, and the next process says it as a courier (`node/spool/last_answer.py`).
+That is one more connection for each machine and cluster at a restart. `status` also blamed "the logs" for a block that was held for a witness. It now names the nodes.
+
 ## What it costs, and what is left
 
-- Any new owner holds a block that had ended before its log did, until one node says Hello. Live nodes do so within the wait for newborn nodes, so this shows only if all are dead. `blocks` then names no node for that block.
-- If no node or spool returns, nothing can tell. A dead process's spool knows the Acks only up to its last record. Nodes of 0.7.0 or earlier are no witnesses.
+- Any new owner holds a block that had ended before its log did, until one node says Hello. Live nodes do so within the wait for newborn nodes, so this shows only if all are dead.
+- If no node, spool or note returns, as when every pod spooled to its own disk, nothing can tell. A dead process's spool knows the Acks only up to its last record. Nodes of 0.7.0 or earlier are no witnesses.
 - Between the start and the first witness, a new node can get a grant for a run that had been halted. Holding grants would put every fleet on control after each ordinary restart.
 - A revocation is still undone. `status` says to repeat it.
-- A team's node cannot show a rollback across a change of the servers' token, which is the key of the signatures, nor a second one to the same snapshot.
+- The servers' token is the key of the signatures. Across a change of it, a team's node shows nothing, and no node can date its Ack.
 
 ## What went wrong on the way
 

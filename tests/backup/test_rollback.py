@@ -1,7 +1,7 @@
 """All servers come back, from older disks or from current ones, and the nodes show which."""
 
 import asyncio
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -16,6 +16,7 @@ from switchback.server.catalog.scope import Scope
 from switchback.server.ingest import limits
 from switchback.server.ingest.errands import ErrandList
 from switchback.server.ingest.rollback import RollbackCheck
+from switchback.server.ingest.sealed_again import SealedAgain
 from switchback.server.ingest.step import StepBuilder
 from switchback.server.results.rollback import of_rollback
 from tests.ledger.driver import Driver
@@ -161,10 +162,8 @@ async def test_a_late_witness_ends_no_later_run_but_a_second_rollback_does():
     await roll_back_and_create("second")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only unsealed blocks are named as lost")
-@simulated
-async def test_blocks_that_were_sealed_again_before_a_witness_returned_are_named_as_lost():
-    world, experiment = await running(1)
+async def rolled_back_unseen(world, for_s):
+    """Return the seals of the lost history, and what lets the nodes back."""
     old = snapshot(world)
     await asyncio.sleep(8)
     published = await read_seals(world)
@@ -172,12 +171,71 @@ async def test_blocks_that_were_sealed_again_before_a_witness_returned_are_named
     heal = world.network.cut(("s",), tuple(node.process.place for node in world.nodes))
     put_back(world, old)
     await restart(world)
-    await asyncio.sleep(30 + experiment.missing_after_us / SECOND_US)
+    await asyncio.sleep(for_s)
+    return published, heal
+
+
+@pytest.mark.parametrize(("split_streams", "is_whole"), [(100, True), (2, True), (100, False)])
+@simulated
+async def test_blocks_that_were_sealed_again_before_a_witness_returned_are_named_as_lost(
+    split_streams, is_whole, monkeypatch
+):
+    monkeypatch.setattr(limits, "SPLIT_STREAMS", split_streams)
+    monkeypatch.setattr(Scope, "is_whole", is_whole)
+    world, experiment = await running(1)
+    sound = await read_seals(world)
+    published, heal = await rolled_back_unseen(world, 30 + experiment.missing_after_us / SECOND_US)
     heal()
     await asyncio.sleep(60)
     (history,), seals = world.histories(), await read_seals(world)
     changed = [place for place, seal in published.items() if seals.get(place, seal) != seal]
-    assert [place for place in changed if not history.is_lost(*place)] == []
+    assert changed and [place for place in changed if not history.is_lost(*place)] == []
+    assert [place for place in sound if history.is_lost(*place)] == []
+    assert catalog_of(world).rollback.answered_us == 0
+
+
+@simulated
+async def test_a_late_witness_names_second_seals_in_every_cluster_and_spares_those_of_later_blocks():
+    world, _ = await running(1)
+    beta = world.experiment("beta", ["b"], block_us=SECOND_US, blocks=600)
+    await world.users.write("create", replace(beta, missing_after_us=20 * SECOND_US))
+    closing = world.node("b")
+    await asyncio.sleep(15)
+    asyncio.get_running_loop().call_later(4, closing.close, None)
+    published, heal = await rolled_back_unseen(world, 150)
+    before = await read_seals(world)
+    heal()
+    await asyncio.sleep(60)
+    beta = history_of(world, "beta")
+    (first, end), *_ = beta.gaps_in("b")
+    changed = [b for (c, b), seal in published.items() if c == "b" and before[c, b] != seal]
+    assert changed and all(first <= block < end for block in changed)
+    assert first > 0 and 15 < end < 100 and not beta.is_lost("b", 120) and ("b", 120) in before
+
+
+@simulated
+async def test_second_seals_are_named_though_fleet_time_resumed_where_the_disks_left_off():
+    world, _ = await running(1)
+    rollback = Rollback(at_us=2**60, experiments=frozenset(["alpha"]), answered_us=2**59)
+    server, seals = world.install.machines["s1"].server, await read_seals(world)
+    catalog = Mock(rollback=rollback, histories={"alpha": None}, lose_to_rollback=AsyncMock())
+    catalog.settle_rollback = AsyncMock()
+    naming = SealedAgain(catalog, server.meta, server.store, lambda: True)
+    naming.resumed_us = seals["a", 5].sealed_us - 1
+    naming.due.set()
+    server.process.spawn(naming.run())
+    await asyncio.sleep(5)
+    catalog.lose_to_rollback.assert_any_await("alpha", {"a": 5}, 2**60)
+
+
+@simulated
+async def test_a_block_that_waits_for_a_node_to_return_says_for_which():
+    world, _ = await running(1)
+    await rolled_back_unseen(world, 15)
+    views = [
+        shard.view() for each in world.install.machines.values() for shard in each.server.shards.values()
+    ]
+    assert {len(block.streams) for view in views for block in view.waiting} == {3}
 
 
 @simulated

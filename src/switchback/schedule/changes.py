@@ -32,6 +32,7 @@ from switchback.schedule.versions import (
     Trip,
     Version,
 )
+from switchback.spans import minus
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.limits import MAX_EXPERIMENTS
 
@@ -314,17 +315,19 @@ def with_gap(
     return msgspec.structs.replace(history, gaps=(*history.gaps, gap), horizon=max(history.horizon, end))
 
 
-def with_rollback(history: History, cluster: str, first_unsealed: int, noted_us: int) -> History:
-    """The cluster loses its blocks from there on, in the one gap of the rollback that was noted then."""
-    if history.is_lost(cluster, first_unsealed):
+def with_rollback(history: History, first_blocks: Mapping[str, int], until_us: int) -> History:
+    """Those clusters lose their blocks from there until then. All that lose them until then share a gap."""
+    lost = with_gap(history, first_blocks, "rollback", until_us, "")
+    if lost is history:
         return history
-    lost = with_gap(history, {cluster: first_unsealed}, "rollback", noted_us, "")
-    if len(lost.gaps) > max(1, len(history.gaps)):
-        *earlier, last, new = lost.gaps
-        if msgspec.structs.replace(last, first_blocks=new.first_blocks) == new:
-            joined = msgspec.structs.replace(new, first_blocks=last.first_blocks | new.first_blocks)
-            return msgspec.structs.replace(lost, gaps=(*earlier, joined))
-    return lost
+    *earlier, new = lost.gaps
+    firsts = {c: b for c, b in new.first_blocks.items() if minus(((b, new.end_block),), history.gaps_in(c))}
+    if not firsts:
+        return history
+    if same := next((gap for gap in earlier if (gap.cause, gap.created_us) == ("rollback", until_us)), None):
+        earlier.remove(same)
+        firsts = same.first_blocks | firsts
+    return msgspec.structs.replace(lost, gaps=(*earlier, msgspec.structs.replace(new, first_blocks=firsts)))
 
 
 def _gap_end(grid: Experiment, now_us: int) -> int:

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Container, Mappi
 import msgspec
 from msgspec.structs import replace
 
+from switchback.api.status import JUMP_US
 from switchback.clock import SECOND_US, Interval, ServerClock
 from switchback.errors import UnavailableError
 from switchback.metadata.store import MetaStore, WatchedStore
@@ -26,6 +27,7 @@ from switchback.server.ingest.commit_loop import CommitLoop
 from switchback.server.ingest.feeds import Feeds
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.owned_shards import OwnedShards
+from switchback.server.ingest.sealed_again import SealedAgain
 from switchback.server.metrics import Meters
 from switchback.server.placement.briefing import Admissions, Briefing, Report
 from switchback.server.placement.health import HEARTBEAT_US, OVERDUE_US, Health, HealthMonitor
@@ -259,7 +261,9 @@ class ServerCore(Core):
         self.workers = Workers(self.health, clock, slots, start_worker)
         self.readers = Workers(self.health, clock, [READER], start_worker)
         """Apart from the workers, since a server without a reader is still ready, and keeps its shards."""
-        self._ask_time = ask_time
+        self._ask_time, self._clock = ask_time, clock
+        self._sealed_again = SealedAgain(self.catalog, meta, segments, lambda: self.is_senior)
+        self._has_had_time = False
         self._briefing_due = asyncio.Event()
         self._has_been_healthy = asyncio.Event()
         self._clusters: set[str] = set()
@@ -288,6 +292,7 @@ class ServerCore(Core):
             tasks.create_task(self.time.run(self._ask_time))
             tasks.create_task(self._check_time_for_doors())
             tasks.create_task(self._heartbeats.run(self._after_heartbeat))
+            tasks.create_task(self._sealed_again.run())
             for loop in self.workers.run, self.halts.run, self._follow_catalog, self._brief_when_due:
                 tasks.create_task(loop())
 
@@ -310,6 +315,10 @@ class ServerCore(Core):
             self._catalog_reads.put_nowait(read)
         self._hear_witnesses()
         self._brief(read)
+        if not self._has_had_time and (now := self._now()):
+            self._has_had_time = True
+            if now.high_us + JUMP_US < self._clock.wall_us():
+                self._sealed_again.resumed_us = now.low_us
 
     def _hear_witnesses(self) -> None:
         for report in self.workers.reports().values():
@@ -322,6 +331,8 @@ class ServerCore(Core):
 
     def _catalog_changed(self) -> None:
         self._briefing_due.set()
+        if self.catalog.rollback.answered_us:
+            self._sealed_again.due.set()
 
     async def _brief_when_due(self) -> None:
         while await self._briefing_due.wait():

@@ -336,27 +336,32 @@ class Catalog:
             )
         return await self._write(decide)
 
-    async def note_rollback(self, known: Rollback, witness: str) -> None:
+    async def note_rollback(self, known: Rollback, witness: str, answered_us: int) -> None:
         """Halt every experiment, and then write the key `rollback`, unless it has changed from `known`."""
         await self.read()
-        while self.rollback == known:
+        while self.rollback.revisions_before == known.revisions_before:
             now_us = self.known_now().high_us
             live = (name for name, each in self.histories.items() if each.state(now_us) in _LIVE)
             if name := next(live, None):
                 with contextlib.suppress(InputError):  # It has just finished.
                     await self.halt(name, "switchback", reason=ROLLED_BACK)
                 continue
-            rollback = Rollback(at_us=now_us, experiments=frozenset(self.histories))
+            earliest_us = min(filter(None, (answered_us, self.rollback.answered_us)), default=0)
+            rollback = Rollback(at_us=now_us, experiments=frozenset(self.histories), answered_us=earliest_us)
             act = audit_trail.Act(now_us, "switchback", "rollback", "", f"{ROLLED_BACK}, as {witness} showed")
             put = rollback_puts(rollback.counting_on(self.revision, now_us))
             await self._write_whole(put | audit_trail.puts("install", [act]))
 
-    async def lose_to_rollback(self, name: str, cluster: str, first_unsealed: int) -> None:
+    async def lose_to_rollback(self, name: str, first_blocks: Mapping[str, int], until_us: int) -> None:
         def decide(_: int) -> tuple[dict[str, bytes], None]:
-            history = changes.with_rollback(self.history(name), cluster, first_unsealed, self.rollback.at_us)
-            return self._history_put(history), None
+            return self._history_put(changes.with_rollback(self.history(name), first_blocks, until_us)), None
 
         await self._write(decide)
+
+    async def settle_rollback(self, known: Rollback) -> None:
+        """The blocks that were sealed again have been named."""
+        while self.rollback == known:
+            await self._write_whole(rollback_puts(msgspec.structs.replace(known, answered_us=0)))
 
     async def suspend(self, name: str, read: Sequence[Suspension], new: Sequence[Suspension]) -> None:
         await self._write(lambda _: (self._history_put(changes.suspend(self.history(name), read, new)), None))

@@ -67,6 +67,8 @@ class Rollback(msgspec.Struct, frozen=True, kw_only=True):
     """All that there were then."""
     revisions_before: int = 0
     """Takes the place of the restoration's. A node with an earlier grant shows only what is known already."""
+    answered_us: int = 0
+    """When the lost history last answered the witness. 0 once `ingest.sealed_again` has done its work."""
 
     def counting_on(self, revision: int, now_us: int) -> "Rollback":
         """From past every revision of the lost history. No store makes one each microsecond."""

@@ -81,7 +81,9 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
         history = history_of(request)
         clusters = _clusters(history, query.cluster)
         page = await patiently(block_page(reader, history.name, clusters, query.of(history), _after(query)))
-        return BlockPage([with_names(each, history_of(request)) for each in page.blocks], page.next)
+        history = history_of(request)
+        standing = (each for each in page.blocks if not history.is_lost(each.cluster, each.block))
+        return BlockPage([with_names(each, history) for each in standing], page.next)
 
     async def clusters(request: web.Request, query: _Clusters) -> list[str]:
         """The clusters that have a block."""
@@ -150,6 +152,7 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
             seals = await reader.seals(history.name, [cluster], asked=True)
             head = seals.heads.get(cluster, Head())
             digests = {line.seal.plan.block: line.digest async for line in seals.lines({cluster: wanted})}
+            digests = {b: digest for b, digest in digests.items() if not history.is_lost(cluster, b)}
             late = {block: count for block, count in seals.late.get(cluster, {}).items() if block in digests}
             expiry = (await scans.retention.policy()).expiry
             lost = tuple(span for each in catalog.histories.values() for span in each.lost_spans_us(cluster))
@@ -191,7 +194,8 @@ async def story_of(
         raise NotFoundError(
             f"{cluster} has no block {block} in {history.name}. `switchback schedule` lists them."
         )
-    story = await patiently(sealed_story(reader, history.name, cluster, block))
+    is_lost = history.is_lost(cluster, block)  # After a rollback, it may have a second seal.
+    story = None if is_lost else await patiently(sealed_story(reader, history.name, cluster, block))
     story = story or await patiently(_unsealed_story(catalog, reader, owners, history, cluster, block))
     seal = story.seal and with_names(story.seal, history)
     return msgspec.structs.replace(

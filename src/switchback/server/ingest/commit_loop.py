@@ -284,7 +284,7 @@ class CommitLoop:
             if guard != self._catalog.guard:
                 guard = self._catalog.guard
                 for step in heads:
-                    if step.held and step.shard.plans_due(step.ready.at_us) != []:
+                    if step.held and not step.shard.may_commit(step.ready):
                         step.drop()
             heads = {step: move for step, move in heads.items() if step.held}
             if not heads:

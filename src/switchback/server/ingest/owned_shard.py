@@ -379,7 +379,7 @@ class OwnedShard:
         return self._shard().ledger.state
 
     def view(self) -> ShardView:
-        return view_of(self.state, self.epoch, self.senders.by_stream)
+        return view_of(self.state, self.epoch, self.senders.by_stream, self._shard().awaited_back())
 
     def cache_troubles(self) -> list[CacheTrouble]:
         return self._shard().cache_troubles()

@@ -7,14 +7,17 @@
    credential covers only some clusters must also show that Ack's signature, or it could end others' runs.
 3. Before that Hello is taken, every experiment is halted and the key `rollback` is written. So if this owner
    fails, the next hears the same. From then on grants outrank those of the lost history.
-4. Given that key, each shard names its unsealed blocks up to then as lost, and seals none of them.
+4. Given that key, each shard names its unsealed blocks up to then as lost, and seals none of them. Those that
+   were sealed before the witness came are named by `sealed_again`, from the date in its Ack's signature.
 5. A block that had all its reports needs no node to return. So a new owner does not seal one until some
    node has returned, or has been waited for as long as for any report. If none returns, nothing can tell.
 """
 
 import logging
 import secrets
+from collections.abc import Iterator
 
+import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
@@ -26,7 +29,9 @@ from switchback.server.catalog.restore_state import REBUILD
 from switchback.server.ingest.errands import Errand, ErrandList, Stores
 from switchback.wire.messages import Hello
 
-_SIGNATURE_BYTES = 8
+_PROOF_BYTES = 8
+_signed = msgspec.msgpack.Decoder(tuple[int, int])
+"""A signature begins with the Ack's time, and the `revisions_before` of the last rollback that was known."""
 
 log = logging.getLogger(__name__)
 
@@ -55,7 +60,8 @@ class RollbackCheck:
         return True
 
     def sign(self, hello: Hello, next_seq: int) -> bytes:
-        return self._signature(hello, next_seq, self._catalog.restoration.opening)
+        said = msgspec.msgpack.encode((self._ledger.state.at_us, self._catalog.rollback.revisions_before))
+        return said + self._proof(hello, next_seq, self._catalog.restoration.opening, said)
 
     def holds_seals(self, blind_us: float) -> bool:
         return self._is_noting or self._loses_blocks() or self._waits_for_a_node(blind_us)
@@ -64,10 +70,19 @@ class RollbackCheck:
     def _is_noting(self) -> bool:
         return self._noting is not None and self._noting.result is None
 
-    def _signature(self, hello: Hello, next_seq: int, opening: int) -> bytes:
-        since = self._catalog.rollback.revisions_before
-        said = f"{hello.stream} {hello.role} {next_seq} {opening} {since} {hello.cluster}"
-        return blake3(said.encode(), key=self._key).digest(_SIGNATURE_BYTES)
+    def _proof(self, hello: Hello, next_seq: int, opening: int, said: bytes) -> bytes:
+        ack = f"{hello.stream} {hello.role} {next_seq} {opening} {hello.cluster} "
+        return blake3(ack.encode() + said, key=self._key).digest(_PROOF_BYTES)
+
+    def _signed_us(self, hello: Hello) -> int:
+        """When its last Ack was given. 0 unless it can prove that, or if a known rollback came since."""
+        answered = hello.answered
+        assert answered
+        said, proof = answered.signature[:-_PROOF_BYTES], answered.signature[-_PROOF_BYTES:]
+        if not secrets.compare_digest(proof, self._proof(hello, answered.next_seq, answered.opening, said)):
+            return 0
+        at_us, revisions_before = _signed.decode(said)
+        return at_us if revisions_before >= self._catalog.rollback.revisions_before else 0
 
     def _shows_rollback(self, hello: Hello, next_seq: int) -> bool:
         answered, catalog = hello.answered, self._catalog
@@ -79,15 +94,15 @@ class RollbackCheck:
         # The key changes with the servers' token, so a signature is asked for only where it must be.
         if (credential := catalog.access.identify(hello.token)) and credential.scope.is_whole:
             return True
-        signature = self._signature(hello, answered.next_seq, answered.opening)
-        return secrets.compare_digest(answered.signature, signature)
+        return self._signed_us(hello) > 0
 
     def _note(self, hello: Hello) -> None:
         known, witness = self._catalog.rollback, f"{hello.node} of {hello.cluster}"
+        answered_us = self._signed_us(hello)
         log.error("%s, as %s shows, so every experiment ends", ROLLED_BACK, witness)
 
         async def work(_: Stores) -> bool:
-            await self._catalog.note_rollback(known, witness)
+            await self._catalog.note_rollback(known, witness, answered_us)
             return True
 
         self._witnesses.add(hello.stream)
@@ -113,17 +128,21 @@ class RollbackCheck:
 
     def _name_as_lost(self, experiment: str, first_block: int) -> None:
         async def work(_: Stores) -> bool:
-            await self._catalog.lose_to_rollback(experiment, self._ledger.state.cluster, first_block)
+            first_blocks = {self._ledger.state.cluster: first_block}
+            await self._catalog.lose_to_rollback(experiment, first_blocks, self._catalog.rollback.at_us)
             return True
 
         self._errands.add(Errand("the naming of its lost blocks", work, urgent=True))
 
     def _waits_for_a_node(self, blind_us: float) -> bool:
-        """A block that ends after the log does waits for every node anyway."""
-        if self._awaited:
-            state, end_us = self._ledger.state, self._log_end_us
-            ended = (replace(plan, end_us=end_us + 1) for plan in state.unsealed() if plan.end_us <= end_us)
-            streams = (each for plan in ended for each in sealing.awaited(state, plan, blind_us=blind_us))
-            if self._awaited.isdisjoint(streams):
-                self._awaited.clear()
+        if self._awaited and not any(self.awaited(blind_us)):
+            self._awaited.clear()
         return bool(self._awaited)
+
+    def awaited(self, blind_us: float) -> Iterator[str]:
+        """The streams of rule 5. A block that ends after the log does waits for every node anyway."""
+        state, end_us = self._ledger.state, self._log_end_us
+        for plan in state.unsealed() if self._awaited else ():
+            if plan.end_us <= end_us:
+                streams = sealing.awaited(state, replace(plan, end_us=end_us + 1), blind_us=blind_us)
+                yield from filter(self._awaited.__contains__, streams)

@@ -105,6 +105,8 @@ class Shard:
         self._archiver = Archiver(self._errands)
         self._siblings = Siblings(log, self._errands)
         self._rollback = RollbackCheck(ledger, catalog, self._errands, server_token)
+        self._rollback_us = 0
+        """Of the last that was known at its last step."""
         self._splitting = Splitting()
         self._ready_blocks: dict[str, int] = {}
         self._left_us = dict.fromkeys(ledger.state.roster.streams, ledger.state.worked_us)
@@ -184,6 +186,15 @@ class Shard:
     def plans_due(self, at_us: int) -> list[BlockPlan] | None:
         return self._catalog.plans(self.cluster, self.ledger.state.opened, at_us, limits.STEP_OPENS)
 
+    def may_commit(self, ready: Ready) -> bool:
+        """Ask again if the catalog has changed since the step was taken."""
+        was_taken_before = self._rollback_us != self._catalog.rollback.at_us
+        return self.plans_due(ready.at_us) == [] and not (was_taken_before and ready.reports)
+
+    def awaited_back(self) -> list[str]:
+        """Its seals wait until one of these streams has returned."""
+        return sorted(set(self._rollback.awaited(self.blind_us)))
+
     def step(self, at_us: int, worked_us: int, budget_bytes: int, marks: Sequence[Mark]) -> Ready | None:
         """Do about `budget_bytes` of work. `worked_us` is how long this process has worked, in all."""
         if (plans := self.plans_due(at_us)) is None:
@@ -247,6 +258,7 @@ class Shard:
 
     def _new_step(self) -> StepBuilder:
         step = StepBuilder(self.ledger, self._archiver, self._catalog.rounding(self.cluster))
+        self._rollback_us = self._catalog.rollback.at_us
         step.admits, step.sign = self._rollback.admits, self._rollback.sign
         return step
 

@@ -1,7 +1,7 @@
 """What an owner shows of a shard's present state. It has no metrics, and may run one commit ahead of the
 log."""
 
-from collections.abc import Container
+from collections.abc import Container, Sequence
 
 import msgspec
 
@@ -28,7 +28,10 @@ class ShardView(msgspec.Struct, frozen=True):
     """Of its range of stream ids."""
 
 
-def view_of(state: State, epoch: int, connected: Container[str]) -> ShardView:
+def view_of(
+    state: State, epoch: int, connected: Container[str], awaited_back: Sequence[str] = ()
+) -> ShardView:
+    """A block that has all its reports waits for one of `awaited_back`, which could show a rollback."""
     streams = [
         Node(
             stream=stream_id,
@@ -43,6 +46,7 @@ def view_of(state: State, epoch: int, connected: Container[str]) -> ShardView:
         if stream.ended_us is None
     ]
     waiting = [
-        WaitingView(plan.experiment, plan.block, plan.end_us, who) for plan, who in sealing.waiting(state)
+        WaitingView(plan.experiment, plan.block, plan.end_us, who or [*awaited_back])
+        for plan, who in sealing.waiting(state)
     ]
     return ShardView(state.cluster, epoch, streams, waiting, state.end)

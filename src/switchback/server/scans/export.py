@@ -6,8 +6,8 @@ at any later time, so the scan goes on until it has met as many late ones as the
 of a cluster's shards are read one after another. Earlier releases let late rows expire before their block,
 whose seal is then flagged as expired.
 
-A block that a restore or a rollback lost has no seal, but the measurements that are left of it are exported.
-A backup may lack some for good, so a failure to read them is reported beside the files. So is a log
+A block that a restore, a rollback or `give-up` lost has no seal, but what is left of its measurements is
+exported. Some may be gone for good, so a failure to read them is reported beside the files. So is a log
 whose end is lost. Only that tells which other blocks are open, so all of theirs is then held back.
 """
 
@@ -213,10 +213,10 @@ def _joined(ledger: Ledger) -> dict[str, tuple[str, str]]:
 
 
 def _losses_of(scan: Scan) -> Iterator[tuple[dict[int, BlockPlan], int]]:
-    """The scan's blocks that each rollback or restore lost, with the time of any restore."""
+    """The scan's blocks that each rollback, `give-up` or restore lost, with the time of any restore."""
     history, cluster = scan.history, scan.cluster
-    rollbacks = (gap for gap in history.gaps if gap.cause == "rollback")
-    losses = [(gap.first_blocks, gap.end_block, sys.maxsize) for gap in rollbacks]
+    gaps = replace(history, gaps=tuple(gap for gap in history.gaps if gap.cause != "restore"))
+    losses = [({cluster: first}, end, sys.maxsize) for first, end in gaps.gaps_in(cluster)]
     if loss := history.loss:
         losses.append((loss.first_blocks, history.blocks, loss.restored_us))
     schedule = Schedule(replace(history, gaps=()))
