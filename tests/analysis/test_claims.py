@@ -38,7 +38,7 @@ def test_a_cluster_that_idles_for_most_of_every_day_stands_in_no_verdicts_way():
 
 def test_a_small_cluster_that_never_reported_is_named_beside_the_verdict():
     found = without_big(0.02)
-    assert found.verdict == "better" and "It does not cover big" in found.headline
+    assert found.verdict == "better" and "cannot rule out harm in big, where too little" in found.headline
 
 
 def test_a_cluster_that_never_reported_excuses_no_loss():

@@ -36,7 +36,10 @@ def test_a_gain_with_an_unharmed_guardrail_ships():
     found = guarded(0.01, 0.01)
     assert found.verdict == "better"
     assert found.headline.startswith("Ship it. Treatment is better: it lowers latency_ms by 4.")
-    assert " ms, from 2" in found.headline and found.headline.endswith("is within its margin.")
+    assert " ms, from 2" in found.headline and found.headline.endswith(
+        "is within its margin. This run cannot rule out harm through anything that the clusters share, "
+        "since they ran opposite arms."
+    )
 
 
 def test_a_gain_with_ninefold_errors_is_harmful():

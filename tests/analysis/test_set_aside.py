@@ -45,7 +45,7 @@ def test_an_incident_is_left_out_and_both_answers_are_given():
     assert (whole.verdict, whole.set_aside, found.verdict) == ("undecided", None, "better")
     both = found.set_aside
     assert (both.pairs, both.with_all.effect, both.without.effect) == ((7,), whole.effect, found.effect)
-    assert "With them it is undecided" in found.headline
+    assert "harm in the hours that were set aside, with which the verdict is undecided" in found.headline
     assert "blocks 14 to 15" in found.notes[-1]
     assert "INC-1" in found.notes[-1]
     assert found.seals == whole.seals

@@ -19,6 +19,7 @@ SHIP = "Ship it"
 SET_ASIDE = "Set aside: "
 
 Verdict = Literal["better", "worse", "harmful", "no_difference", "undecided", "withheld"]
+SHIPPABLE: tuple[Verdict, ...] = ("better", "no_difference")
 Basis = Literal["short_blocks", "long_holds"]
 Guard = Literal["safe", "bounded", "unproven", "coarse", "blind", "harmed"]
 """`safe` rules out harm beyond the margin. `bounded` has no stated margin, and rules out only `tolerated`.
@@ -168,7 +169,7 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Conclusion(msgspec.Struct, frozen=True):
-    """An experiment's verdict, with the words for it."""
+    """The verdict that the numbers earn, with the words for it."""
 
     verdict: Verdict
     cause: str

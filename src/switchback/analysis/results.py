@@ -18,7 +18,7 @@ from itertools import pairwise
 import msgspec
 import numpy as np
 
-from switchback.analysis.candidates.winner import naming_the_winner, screen_end, without_the_dropped
+from switchback.analysis.candidates.winner import check_screen, screen_end, without_the_dropped
 from switchback.analysis.estimates.intervals import MIN_PAIRS
 from switchback.analysis.estimates.ratios import ratio_series
 from switchback.analysis.inputs.from_series import as_made, from_series
@@ -38,29 +38,34 @@ from switchback.analysis.inputs.table import (
     ratio,
 )
 from switchback.analysis.plans.pilot import Pilot, from_table
-from switchback.analysis.report import Conclusion, LateCounts, Results, SealsUsed, Verdict
-from switchback.analysis.verdicts.decision import analyze
+from switchback.analysis.report import LateCounts, Results, SealsUsed, Verdict
+from switchback.analysis.verdicts.checklist import Case, decide
+from switchback.analysis.verdicts.decision import case_of
 from switchback.analysis.verdicts.edits import (
+    check_earlier_looks,
+    check_edits,
+    check_settings,
     could_flatter,
-    despite_earlier_looks,
-    despite_edits,
     earlier_definitions,
-    edit_notes,
 )
-from switchback.analysis.verdicts.guardrails import SHIPPABLE
-from switchback.analysis.verdicts.halting_verdict import as_at_its_halt
-from switchback.analysis.verdicts.headline import announced
-from switchback.analysis.verdicts.mixed_units import despite_mixed_units
-from switchback.analysis.verdicts.set_aside import with_set_asides
-from switchback.analysis.verdicts.suspended import despite_suspensions, suspended_pairs
-from switchback.analysis.verdicts.suspicion import despite_suspicion, touched, unhealed, with_open_harm_first
-from switchback.analysis.verdicts.unapplied import despite_unapplied
-from switchback.analysis.verdicts.unreported import despite_unreported
-from switchback.analysis.verdicts.vanished import despite_vanishings
+from switchback.analysis.verdicts.halting_verdict import check_stored_halt
+from switchback.analysis.verdicts.mixed_units import check_units
+from switchback.analysis.verdicts.set_aside import weigh_set_asides
+from switchback.analysis.verdicts.suspended import suspended_pairs, weigh_suspensions
+from switchback.analysis.verdicts.suspicion import (
+    check_harm_watch,
+    check_open_harm,
+    check_suspicion,
+    touched,
+    unhealed,
+)
+from switchback.analysis.verdicts.unapplied import check_applied
+from switchback.analysis.verdicts.unreported import check_unreported
+from switchback.analysis.verdicts.vanished import check_vanished
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
-from switchback.schedule.versions import History, Trip, Version
+from switchback.schedule.versions import History, Version
 from switchback.spans import minus
 from switchback.wire.stamp import Arm
 
@@ -78,26 +83,16 @@ def results(
     With `settles_within_us`, the run is judged as if its file had said that.
     """
     history = without_the_dropped(history)
-    found = with_set_asides(history, partial(_judged, panel, history, others, hidden, settles_within_us))
-    if found.verdict in SHIPPABLE:
-        found = despite_earlier_looks(found, _before_edits(panel, history, others, settles_within_us))
-    judged = history.version_at(found.seals.last_block).experiment if found.seals else history.experiment
-    if judged.settings_key != history.experiment.settings_key:
-        found = msgspec.structs.replace(found, headline=f"{found.headline} {_whose_it_is(history)}")
-    return with_open_harm_first(as_at_its_halt(naming_the_winner(found, history), history), history)
-
-
-def _whose_it_is(history: History) -> str:
-    """The numbers lag an edit of the arms, and the harm watch does not."""
-    found_us = [one.from_us for one in history.suspensions if one.suspect or one.until_us is None]
-    found_us += [history.halted_us] if history.trip and history.halted_us and not found_us else []
-    latest = history.experiment
-    if (
-        found_us
-        and history.version_at(latest.block_at(found_us[-1])).experiment.settings_key == latest.settings_key
-    ):
-        return "The harm came under the new settings. Any numbers are from those before the last edit."
-    return "That is about the settings before the last edit, and not the new ones."
+    case = weigh_set_asides(history, partial(_judged, panel, history, others, hidden, settles_within_us))
+    case = case.with_numbers(winner=history.experiment.winner).checked(
+        earlier_looks=check_earlier_looks(case, _before_edits(panel, history, others, settles_within_us)),
+        settings=check_settings(case, history),
+        screen=check_screen(history, case.numbers.running),
+    )
+    # These two say what the others came to.
+    return decide(
+        case.checked(stored_halt=check_stored_halt(case, history), open_harm=check_open_harm(case, history))
+    )
 
 
 def _judged(
@@ -107,7 +102,7 @@ def _judged(
     hidden: Collection[str],
     declared_us: int | None,
     aside: Collection[int],
-) -> tuple[Results, Table]:
+) -> tuple[Case, Table]:
     table, seals, notes = read_run(panel, history, aside, others=others)
     table = replace(
         table, neighbours=tuple(each._replace(hidden=each.name in hidden) for each in table.neighbours)
@@ -117,48 +112,47 @@ def _judged(
         notes.append("`settles_within` was given for this look alone, after the numbers could be seen.")
     seen = _seen_versions(history, table.first_block, table.first_block + 2 * table.pairs)
 
-    found, suspended = _with_suspensions(panel, history, table, aside)
-    found = despite_edits(found, seen, partial(_verdict_under, panel, history, table, aside, declared_us))
-    notes += suspended
-    first = history.version_at(table.first_block).experiment
-    found, central = despite_vanishings(found, panel, table)
-    found, unapplied = despite_unapplied(despite_mixed_units(found, panel, table), panel, table, first)
-    last = history.version_at(seals.last_block if seals else 0).experiment
-    found = despite_unreported(found, table, last.weights)
-    if history.trip:
-        found = announced(found, _after_trip(found, history.trip))
-    elif suspected := despite_suspicion(found, history):
-        found = announced(found, suspected)
+    case = _with_suspensions(panel, history, table, aside)
+    edits = check_edits(case, seen, partial(_verdict_under, panel, history, table, aside, declared_us))
+    weights = history.version_at(seals.last_block if seals else 0).experiment.weights
+    case = _with_checks_of_seals(case, panel, history, table)
+    case = case.checked(edits=edits, unreported=check_unreported(case.numbers, table, weights))
+    case = case.checked(harm_watch=check_harm_watch(case, history))
+    case = case.checked(suspicion=check_suspicion(case, history))
     assert table.late is not None
     late = LateCounts(*(int(table.late[table.schedule.arms == arm].sum()) for arm in Arm))
-    notes += [*central, *unapplied, *edit_notes(seen)]
     if late.control or late.treatment:
         notes.append(
             f"{late.control + late.treatment:,} measurements came after their blocks were sealed: "
             f"{late.treatment:,} in treatment blocks and {late.control:,} in control. They are in no "
             "estimate, and the checks count them as lost."
         )
-    found = msgspec.structs.replace(
-        found, experiment=history.name, seals=seals, notes=tuple(notes), late=late
+    return case.with_numbers(experiment=history.name, seals=seals, notes=tuple(notes), late=late), table
+
+
+def _with_checks_of_seals(case: Case, panel: Panel, history: History, table: Table) -> Case:
+    return case.checked(
+        applied=check_applied(panel, table, history.version_at(table.first_block).experiment),
+        units=check_units(panel, table),
+        vanished=check_vanished(panel, table),
     )
-    return found, table
 
 
 def _with_suspensions(
     panel: Panel, history: History, table: Table, aside: Collection[int], earlier: Experiment | None = None
-) -> tuple[Results, list[str]]:
+) -> Case:
     """With `earlier`, the table has the metrics as that defined them."""
 
-    def again(more: Collection[int] = (), as_scheduled: bool = False) -> Results:
+    def again(more: Collection[int] = (), as_scheduled: bool = False) -> Case:
         end = table.first_block + 2 * table.pairs
         other = read_run(panel, history, {*aside, *more}, end, as_scheduled)[0]
         made = _as_defined(panel, history, earlier, other, {*aside, *more}) if earlier else other.series
         series = {name: made[name] for name in table.series}
         other = _while_recorded(other, history, earlier) if earlier else other
         other = replace(other, settles_within_us=table.settles_within_us, neighbours=table.neighbours)
-        return analyze(replace(other, series=series))
+        return case_of(replace(other, series=series))
 
-    return despite_suspensions(analyze(table), table, partial(again, as_scheduled=True), again)
+    return weigh_suspensions(case_of(table), table, partial(again, as_scheduled=True), again)
 
 
 def _verdict_under(
@@ -173,7 +167,7 @@ def _verdict_under(
     settles_us = experiment.settles_within_us if declared_us is None else declared_us
     table = _as_recorded(replace(table, series=series, settles_within_us=settles_us))
     table = _while_recorded(table, history, experiment)
-    return _with_suspensions(panel, history, table, aside, experiment)[0].verdict
+    return _with_suspensions(panel, history, table, aside, experiment).verdict
 
 
 def _while_recorded(table: Table, history: History, experiment: Experiment) -> Table:
@@ -238,23 +232,10 @@ def _verdicts_until(
     if table.pairs < MIN_PAIRS:
         return
     table = table if declared_us is None else replace(table, settles_within_us=declared_us)
-    found = _with_suspensions(panel, history, _as_recorded(table), aside)[0]
-    found = despite_mixed_units(despite_vanishings(found, panel, table)[0], panel, table)
-    yield despite_unapplied(found, panel, table, history.version_at(table.first_block).experiment)[0].verdict
+    case = _with_suspensions(panel, history, _as_recorded(table), aside)
+    yield _with_checks_of_seals(case, panel, history, table).verdict
     for experiment in earlier_definitions(_seen_versions(history, table.first_block, until)):
         yield _verdict_under(panel, history, table, aside, declared_us, experiment)
-
-
-def _after_trip(found: Results, trip: Trip) -> Conclusion:
-    reason = (
-        f"The experiment halted itself: {trip}. Any numbers here are from the pairs that ended before that."
-    )
-    step = (
-        "`switchback blocks` shows the last blocks once they are sealed. Find out how the change does this "
-        "harm, and fix that before you test it again."
-    )
-    reasons = (reason, *(found.reasons if found.verdict == "harmful" else ()))
-    return Conclusion("harmful", f"{trip}, so the experiment halted itself", reasons, (step,))
 
 
 def pilot(panel: Panel, history: History) -> Pilot:

@@ -2,7 +2,8 @@
 
 from msgspec.structs import replace
 
-from switchback.analysis.report import DO_NOT_SHIP, KEEP_RUNNING, Results
+from switchback.analysis.report import DO_NOT_SHIP, KEEP_RUNNING
+from switchback.analysis.verdicts.checklist import PASSED, Finding
 from switchback.schedule.versions import History
 
 
@@ -19,10 +20,10 @@ def without_the_dropped(history: History) -> History:
     return replace(history, suspensions=history.bearing_suspensions) if history.experiment.screen else history
 
 
-def naming_the_winner(found: Results, history: History) -> Results:
+def check_screen(history: History, is_running: bool) -> Finding:
     experiment = history.experiment
     if experiment.screen is None:
-        return found
+        return PASSED
     count, running = len(experiment.candidates), experiment.screen.steps[-1].running
     if winner := experiment.winner:
         chosen = f", the winner among {count} candidates" * (count > 1)
@@ -30,15 +31,14 @@ def naming_the_winner(found: Results, history: History) -> Results:
             f"The screen chose {winner}. The verdict uses only the blocks from {screen_end(history):,} on, "
             "and compares it with control alone."
         )
-        headline = f"{found.headline} Treatment is {winner}{chosen}."
-        return replace(found, winner=winner, headline=headline, notes=(*[note] * (count > 1), *found.notes))
+        return Finding(remark=f"Treatment is {winner}{chosen}.", notes=(note,) * (count > 1))
     if history.trip:
-        return replace(found, headline=f"{found.headline} That holds for every candidate that was left.")
-    if found.running:
+        return Finding(remark="That holds for every candidate that was left.")
+    if is_running:
         headline = f"{KEEP_RUNNING} The screen has {len(running)} of {count} candidates left."
         step = "Wait. The winner is then tested against control on fresh blocks, which gives the verdict."
     else:
         headline = f"{DO_NOT_SHIP} It ended before the screen had chosen among {count} candidates."
         step = "Test the leading candidates in a new experiment."
-    reasons = ("A screen only ranks, and gives no verdict.",)
-    return replace(found, verdict="undecided", headline=headline, reasons=reasons, next_steps=(step,))
+    reason = "A screen only ranks, and gives no verdict."
+    return Finding(objection="waits", headline=headline, reasons=(reason,), next_steps=(step,))

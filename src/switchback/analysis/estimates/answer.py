@@ -47,8 +47,8 @@ class Answer:
         return replace(self, holds=self.beside.alone, beside=Beside())
 
     @cached_property
-    def despite_rival(self) -> list["Answer"]:
-        return [replace(self, holds=each, beside=Beside()) for each in self.beside.despite_rival]
+    def with_rival(self) -> list["Answer"]:
+        return [replace(self, holds=each, beside=Beside()) for each in self.beside.with_rival]
 
     @property
     def settled(self) -> Settled | None:
@@ -61,7 +61,7 @@ class Answer:
     def _if_only_jumps(self) -> Interval:
         """The short blocks' answer, if jumps in the noise could be all that moved the effect away from it."""
         strict, short = self.look.with_share(CHOSEN_SHARE), self.short
-        beside = self.settled and self.settled.despite_jumps
+        beside = self.settled and self.settled.with_jumps
         doubts = (self._least_known, beside) if beside else ()
         if any(abs(each.value - short.value) < strict.reach(each.plus(short)) for each in doubts):
             return self.look.interval(self._plus(short, [self.biases.minutes]))
@@ -69,7 +69,7 @@ class Answer:
 
     @cached_property
     def likeliest(self) -> Interval:
-        return hull(self._likeliest(), *(each.likeliest for each in self.despite_rival))
+        return hull(self._likeliest(), *(each.likeliest for each in self.with_rival))
 
     @cached_property
     def _likeliest_effect(self) -> tuple[Estimate, Look]:
@@ -108,9 +108,9 @@ class Answer:
         Many neighbours may leave it unable to tell that effect from none. The short blocks then stand in if
         they show it, since they have tosses enough for any number of neighbours.
         """
-        if not (self.settled and self.settled.despite_neighbours):
+        if not (self.settled and self.settled.with_neighbours):
             return None
-        (found,), (effect, look) = self.settled.despite_neighbours, self._likeliest_effect
+        (found,), (effect, look) = self.settled.with_neighbours, self._likeliest_effect
         says_nothing = found and max(abs(found.value), abs(found.value - effect.value)) < look.reach(found)
         if not found or (says_nothing and self._short_blocks_agree(effect)):
             found, look = self.short, self.look
@@ -129,9 +129,9 @@ class Answer:
     @cached_property
     def launch(self) -> Interval:
         """Empty if this schedule cannot tell what a launch would do."""
-        if not (self.look.share and all(each.allowed for each in (self, *self.despite_rival))):
+        if not (self.look.share and all(each.allowed for each in (self, *self.with_rival))):
             return Interval()
-        return hull(*map(self._bound, self.allowed), *(each.launch for each in self.despite_rival))
+        return hull(*map(self._bound, self.allowed), *(each.launch for each in self.with_rival))
 
     @property
     def noise(self) -> float:

@@ -62,7 +62,7 @@ class Beside(NamedTuple):
     """Of the rival, and of those that act."""
     alone: Holds | None = None
     """If they are ignored."""
-    despite_rival: tuple[Holds | None, ...] = ()
+    with_rival: tuple[Holds | None, ...] = ()
     """One answer if there is a rival. It is None if the schedule cannot tell the two apart."""
 
 
@@ -233,9 +233,9 @@ class Launch:
         if not self._table.neighbours:
             return beside(None), Beside()
         acting, rival = settling.acting_and_rival(by_block, q)
-        despite_rival = (beside(acting.terms + rival.terms),) if rival.names else ()
+        with_rival = (beside(acting.terms + rival.terms),) if rival.names else ()
         names = tuple(dict.fromkeys(rival.names + acting.names))
-        return beside(acting.terms), Beside(names, beside(None), despite_rival)
+        return beside(acting.terms), Beside(names, beside(None), with_rival)
 
     @cached_property
     def _was_held(self) -> bool:

@@ -51,7 +51,7 @@ _ARM, _SHORT, _SLOWEST = range(3)
 
 @dataclass(frozen=True)
 class Settled:
-    """Only `despite_neighbours` holds the `spikes`."""
+    """Only `with_neighbours` holds the `spikes`."""
 
     steady: Estimate
     """The effect if it never moves. That is mostly the short run's, since flips measure it best."""
@@ -70,9 +70,9 @@ class Settled:
     """With late harm that the data only leans towards, or without one that is not certain."""
     spell: Estimate | None
     """The effect in a clear stretch of harm late in a hold."""
-    despite_jumps: Estimate | None = None
+    with_jumps: Estimate | None = None
     """If a clear shape may be only jumps in the noise: the effect beside them."""
-    despite_neighbours: tuple[Estimate | None, ...] = ()
+    with_neighbours: tuple[Estimate | None, ...] = ()
     """If there are any: the first answer, with the same shapes for each of them. None if that leaves none."""
 
     @property
@@ -164,12 +164,12 @@ class Settling:
         elif late and not self._declared:
             leaning = [self._at_the_flip_back(values, [terms[each] for each in on_time], nuisances)]
         known = [terms[each] for each in sorted({_SHORT, _SLOWEST, *on_time})]
-        despite_neighbours = []
+        with_neighbours = []
         if theirs is not None and whole:
             wider = self._with_faster_lags(model)
             beside_all = SeriesFit(values, terms, [*nuisances, *self._like_ours(wider)], sorted(kept))
             effect = beside_all.sum_of_slopes(wider, summed, flips)
-            despite_neighbours = [effect and effect.plus(spikes.effect)]
+            with_neighbours = [effect and effect.plus(spikes.effect)]
         return Settled(
             steady,
             fit.sum_of_slopes([_ARM, _SHORT], [_ARM], flips),
@@ -183,7 +183,7 @@ class Settling:
             if whole
             else None,
             _beside_jumps(values, terms, nuisances, sorted(kept), model, summed, jumpy) if whole else None,
-            tuple(despite_neighbours),
+            tuple(with_neighbours),
         )
 
     def _at_the_flip_back(

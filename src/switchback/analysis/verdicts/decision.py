@@ -1,36 +1,32 @@
-"""From a table to the experiment's verdict. `results` and `analyze` both end here."""
+"""From a table to its numbers, and the verdict that they earn. `checklist` decides what stands of it."""
 
 import dataclasses
-import math
 
 from msgspec.structs import replace
 
-from switchback.analysis.checks.blind_spots import blind_spots, unseen
+from switchback.analysis.checks.blind_spots import blind_spots
 from switchback.analysis.checks.data_loss import BOUND_CHECKS, FLEET_CHECKS, DataLoss
-from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, Look
+from switchback.analysis.estimates.intervals import MIN_PAIRS, Look
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Table
-from switchback.analysis.report import ALL_LEFT_OUT, MetricResult, Results
-from switchback.analysis.verdicts.guardrails import SHIPPABLE, as_guardrail, conclude
-from switchback.analysis.verdicts.headline import announced
+from switchback.analysis.report import ALL_LEFT_OUT, SHIPPABLE, MetricResult, Results
+from switchback.analysis.verdicts.checklist import PASSED, Case, could_not_see, decide
+from switchback.analysis.verdicts.forecast import needed_pairs, remedy_for, waiting_steps
+from switchback.analysis.verdicts.guardrails import as_guardrail, conclude
 from switchback.analysis.verdicts.losses import unless_explained
 from switchback.analysis.verdicts.rows import (
     Trust,
+    allowing_for_loss,
     check_silenced_tail,
     concluded,
-    despite_loss,
-    guardrail_despite_loss,
+    guardrail_allowing_for_loss,
     quantile_result,
 )
-from switchback.analysis.verdicts.rule import decide, verdict_of
+from switchback.analysis.verdicts.rule import verdict_of
+from switchback.analysis.verdicts.unseen import check_unseen
 from switchback.analysis.verdicts.verdict import mean_result, order_is_confounded
-from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.wire.stamp import Arm
 
-POWER_Z = 2.9
-"""An effect of this many standard errors has an 80% chance of a verdict at the planned end."""
-LAUNCH_POWER_Z = 2.4
-"""The same for the bound on a launch."""
 LIMITS = (
     "carry_over",
     "long_holds",
@@ -44,7 +40,21 @@ LIMITS = (
 """These say what they could not rule out. That is a caveat, unless the check went untested or it `bears`."""
 
 
+_OF_A_HISTORY = (
+    *("stored_halt", "open_harm", "screen", "harm_watch", "units", "vanished", "edits", "earlier_looks"),
+    *("settings", "suspicion", "suspended_pairs", "unreported", "set_aside"),
+)
+"""A table by itself was never halted, suspended or edited, and lists only the clusters that it has."""
+
+
 def analyze(table: Table, of_file: bool = False) -> Results:
+    """For a table that has no seals or history behind it."""
+    applied = could_not_see("that an arm was not served as the file says" * of_file)
+    return decide(case_of(table, of_file).checked(applied=applied, **dict.fromkeys(_OF_A_HISTORY, PASSED)))
+
+
+def case_of(table: Table, of_file: bool = False) -> Case:
+    """With the checks that need only the table."""
     look = Look(final=table.stage == "planned_end", of_primary=True)
     statistics = sum(1 + len(series.metric.quantiles) for series in table.series.values())
     guardrail_look = Look(look.final, 1 / max(statistics - 1, 1))
@@ -56,7 +66,7 @@ def analyze(table: Table, of_file: bool = False) -> Results:
         loss = DataLoss(measure, ahead=Arm.CONTROL)
         (primary, *rows), covers_us = _metric(measure, loss, table.primary_quantile, look, guardrail_look)
     if primary.verdict in SHIPPABLE:
-        primary = _despite_blind_spots(measure, primary)
+        primary = _with_blind_spots(measure, primary)
     for name in table.series:
         if name != table.primary:
             other = Measure(table, name, len(table.series) - 1)
@@ -66,12 +76,12 @@ def analyze(table: Table, of_file: bool = False) -> Results:
 
     running = table.running
     conclusion = conclude(primary, guardrails, running)
-    needed = _needed_pairs(measure, primary)
+    needed = needed_pairs(measure, primary)
     if conclusion.verdict == "undecided" and _never_recorded(measure):
         conclusion = replace(conclusion, cause=f"no valid value of {table.primary} has been recorded")
     elif conclusion.verdict == "undecided":
-        steps = (*conclusion.next_steps, *_waiting_steps(table, primary, needed))
-        remedy = conclusion.remedy or _remedy(table, primary, needed)
+        steps = (*conclusion.next_steps, *waiting_steps(table, primary, needed))
+        remedy = conclusion.remedy or remedy_for(table, primary, needed)
         conclusion = replace(conclusion, next_steps=steps, remedy=remedy)
     unblocking = [check for check in primary.checks if check.status in ("passed", "untested")]
     bearing = [c for c in unblocking if c.bears or (c.name in LIMITS and c.status == "untested")]
@@ -85,7 +95,6 @@ def analyze(table: Table, of_file: bool = False) -> Results:
         low=primary.low,
         high=primary.high,
         caveats=tuple(c.finding for c in unblocking if c.name in LIMITS and c not in bearing),
-        unseen=tuple(unseen(measure, of_file)) if conclusion.verdict in SHIPPABLE else (),
         running=running,
         basis=primary.basis,
         look="final" if look.final else "interim",
@@ -98,10 +107,11 @@ def analyze(table: Table, of_file: bool = False) -> Results:
         longest_hold_left_us=table.longest_hold_left_us,
         metrics=(primary, *guardrails),
     )
-    return announced(results, conclusion)
+    case = Case(results, conclusion, {})
+    return case.checked(**check_unseen(measure, primary, of_file)) if case.verdict in SHIPPABLE else case
 
 
-def _despite_blind_spots(measure: Measure, row: MetricResult) -> MetricResult:
+def _with_blind_spots(measure: Measure, row: MetricResult) -> MetricResult:
     found = blind_spots(measure)
     row = replace(row, checks=(*row.checks, *found))
     if all(check.status == "passed" for check in found):
@@ -152,7 +162,7 @@ def _metric(
     for q, row in rows.items():
         if measure.enough and (measure.guardrails or q != first):
             hidden = loss.hidden_in_treatment(primary, None if q is None else row.control)
-            rows[q] = guardrail_despite_loss(measure, row, q, hidden, trust)
+            rows[q] = guardrail_allowing_for_loss(measure, row, q, hidden, trust)
     return unless_explained([*rows.values()]), trust.biases.covers_us if trust.biases else None
 
 
@@ -162,7 +172,7 @@ def _primary_quantile(
     """It takes the mean's checks, but what the lost data could hide is measured against its own interval."""
     trust = dataclasses.replace(trust, checks=tuple(c for c in trust.checks if c.name not in BOUND_CHECKS))
     row = quantile_result(measure, blank, q, look, trust)
-    row, bounds = despite_loss(loss, row)
+    row, bounds = allowing_for_loss(loss, row)
     if row.verdict in SHIPPABLE and all(check.status == "passed" for check in bounds):
         bounds += filter(None, [check_silenced_tail(measure, row, q, loss.hidden_in_treatment(loss))])
     row = replace(row, checks=(*trust.checks, *row.checks, *bounds))
@@ -175,72 +185,3 @@ def _never_recorded(measure: Measure) -> bool:
 
 def _all_left_out(table: Table) -> bool:
     return bool(table.pairs and table.kept is not None and not table.kept.any())
-
-
-def _needed_pairs(measure: Measure, row: MetricResult) -> int | None:
-    pairs = measure.table.pairs
-    if row.verdict != "undecided":
-        return None
-    if row.effect is None:
-        return MIN_PAIRS - measure.contrast.pairs
-    if row.low is None or row.high is None or decide(row.interval, row) != "undecided":
-        return None
-    if any(check.name in ("silenced", "rare_harm") and check.status == "suspect" for check in row.checks):
-        return None
-    distance = max(abs(row.effect), (row.margin or 0) - abs(row.effect))
-    # Each interval's standard error, taking it to have as many of them as one with the short blocks' freedom.
-    look, unit = Look(final=measure.table.stage == "planned_end"), Estimate(0.0, 1.0, measure.effect.df)
-    error = max(
-        z * ((each.high or 0) - (each.low or 0)) / 2 / (one.high or math.inf)
-        for z, each, one in (
-            (POWER_Z, row.likeliest, look.interval(unit)),
-            (LAUNCH_POWER_Z, row.launch, look.bound(unit)),
-        )
-    )
-    if error >= 1000 * distance:
-        return None
-    return max(math.ceil(pairs * (error / distance) ** 2) - pairs, 1)
-
-
-def _remedy(table: Table, row: MetricResult, needed: int | None) -> str:
-    """What would settle the primary metric's verdict, if its interval is all that stands in the way."""
-    running = table.running
-    if row.effect is None or row.verdict != "undecided":
-        return ""
-    if row.launch.low is None and row.low is not None and not table.settles_in_washout:
-        if table.holds_to_come:
-            return "The long holds will settle it."
-        return "`settles_within`, or the default schedule's long holds, would settle it."
-    if not needed:
-        return ""
-    pairs = needed if running else table.pairs + needed
-    time = _about(2 * pairs * table.block_us) if table.block_us else f"{pairs:,} pairs of blocks"
-    return f"If the estimate is right, about {time} {'more' if running else 'in a new run'} would settle it."
-
-
-def _about(time_us: int) -> str:
-    """Rounded up to whole days, hours or minutes."""
-    unit_us = next((UNITS_US[each] for each in "dhm" if time_us > 2 * UNITS_US[each]), 1)
-    return format_duration(-(-time_us // unit_us) * unit_us)
-
-
-def _waiting_steps(table: Table, row: MetricResult, needed: int | None) -> list[str]:
-    def span(pairs: int) -> str:
-        time = f" ({format_duration(2 * pairs * table.block_us)})" if table.block_us else ""
-        return f"{pairs:,} {'pair' if pairs == 1 else 'pairs'} of blocks{time}"
-
-    steps = []
-    left = (table.planned_pairs or 0) - table.pairs
-    running = table.running
-    if running and left > 0:
-        steps.append(f"Still to be sealed: {span(left)}.")
-    if needed and row.effect is None:
-        short = not running or needed > left
-        steps.append(f"Run at least {span(MIN_PAIRS)}." if short else f"Numbers need {span(needed)} more.")
-    elif needed and running:
-        steps.append(f"If the estimate is right, a verdict needs about {span(needed)} from now.")
-    elif needed:
-        steps.append(f"If the estimate is right, run a new experiment of about {span(table.pairs + needed)}.")
-    if row.effect is not None and row.margin is None and (row.low or 0) <= 0 <= (row.high or 0):
-        steps.append("To be able to get `no_difference`, set a margin: the smallest effect that matters.")
-    return steps

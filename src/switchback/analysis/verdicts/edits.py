@@ -10,23 +10,21 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
-from switchback.analysis.report import Conclusion, Results, Verdict
-from switchback.analysis.verdicts.guardrails import SHIPPABLE
-from switchback.analysis.verdicts.headline import announced
+from switchback.analysis.report import SHIPPABLE, Verdict
+from switchback.analysis.verdicts.checklist import PASSED, Case, Finding
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.schedule.versions import Version
+from switchback.schedule.versions import History, Version
 
 _WORST_FIRST: tuple[Verdict, ...] = ("harmful", "worse", "withheld", "undecided", "no_difference", "better")
 _NAMED = 3
 
 
-def edit_notes(seen: list[Version]) -> list[str]:
-    """`seen` are the versions from the last that was written blind to the one in force."""
-    return [
+def _edit_notes(seen: list[Version]) -> tuple[str, ...]:
+    return tuple(
         f"From block {after.first_block}, after numbers could be seen, an edit {', and '.join(changes)}."
         for before, after in pairwise(seen)
         if (changes := list(_changes(before.experiment, after.experiment)))
-    ]
+    )
 
 
 def earlier_definitions(seen: list[Version]) -> list[Experiment]:
@@ -39,26 +37,40 @@ def earlier_definitions(seen: list[Version]) -> list[Experiment]:
     return list(earlier.values())
 
 
-def despite_edits(
-    results: Results, seen: list[Version], verdict_under: Callable[[Experiment], Verdict]
-) -> Results:
-    worst = min((results.verdict, *map(verdict_under, earlier_definitions(seen))), key=_WORST_FIRST.index)
-    if worst == results.verdict:
-        return results
+def check_edits(case: Case, seen: list[Version], verdict_under: Callable[[Experiment], Verdict]) -> Finding:
+    """`seen` are the versions from the last that was written blind to the one in force."""
+    worst = min((case.verdict, *map(verdict_under, earlier_definitions(seen))), key=_WORST_FIRST.index)
+    notes = _edit_notes(seen)
+    if worst == case.verdict:
+        return Finding(notes=notes)
     reason = f"Without an edit that was made after numbers could be seen, the verdict would be `{worst}`."
-    if results.verdict not in SHIPPABLE or worst in ("undecided", *SHIPPABLE):
-        return replace(results, reasons=(*results.reasons, reason))
-    return _withheld(results, worst, reason)
+    if case.verdict not in SHIPPABLE or worst in ("undecided", *SHIPPABLE):
+        return Finding(reasons=(reason,), notes=notes)
+    return _turned(case, worst, reason, notes)
 
 
-def despite_earlier_looks(results: Results, stood: Iterable[tuple[Version, Verdict]]) -> Results:
-    """`results` are for shipping, and `stood` has edits with the verdicts from just before them."""
-    against = [(edit, verdict) for edit, verdict in stood if verdict in _WORST_FIRST[:3]]
+def check_earlier_looks(case: Case, stood: Iterable[tuple[Version, Verdict]]) -> Finding:
+    """`stood` has edits with the verdicts from just before them. Only a verdict for shipping reads it."""
+    against = case.verdict in SHIPPABLE and [each for each in stood if each[1] in _WORST_FIRST[:3]]
     if not against:
-        return results
+        return PASSED
     edit, worst = min(against, key=lambda each: _WORST_FIRST.index(each[1]))
     reason = f"The same arms had the verdict `{worst}` before the edit from block {edit.first_block}."
-    return _withheld(results, worst, reason)
+    return _turned(case, worst, reason)
+
+
+def check_settings(case: Case, history: History) -> Finding:
+    """The numbers lag an edit of the arms, and the harm watch does not."""
+    latest, seals = history.experiment, case.numbers.seals
+    if not seals or history.version_at(seals.last_block).experiment.settings_key == latest.settings_key:
+        return PASSED
+    found_us = [one.from_us for one in history.suspensions if one.suspect or one.until_us is None]
+    found_us += [history.halted_us] if history.trip and history.halted_us and not found_us else []
+    harmed = found_us and history.version_at(latest.block_at(found_us[-1])).experiment
+    if harmed and harmed.settings_key == latest.settings_key:
+        remark = "The harm came under the new settings. Any numbers are from those before the last edit."
+        return Finding(remark=remark)
+    return Finding(remark="That is about the settings before the last edit, and not the new ones.")
 
 
 def could_flatter(before: Experiment, after: Experiment) -> bool:
@@ -87,10 +99,10 @@ def _made_of(metric: Metric) -> tuple[object, ...]:
     return metric.ratio, metric.series, metric.per, reading, in_buckets
 
 
-def _withheld(results: Results, worst: Verdict, reason: str) -> Results:
-    cause = f"an edit turned it from {worst} to {results.verdict} after numbers could be seen"
+def _turned(case: Case, worst: Verdict, reason: str, notes: tuple[str, ...] = ()) -> Finding:
+    cause = f"an edit turned it from {worst} to {case.verdict} after numbers could be seen"
     step = "If the edit was right, run a new experiment that has it from the start."
-    return announced(results, Conclusion("withheld", cause, (reason,), (step,)))
+    return Finding(objection="bars", cause=cause, reasons=(reason,), next_steps=(step,), notes=notes)
 
 
 def _changes(before: Experiment, after: Experiment) -> Iterator[str]:

@@ -3,12 +3,11 @@
 from msgspec.structs import replace
 
 from switchback.analysis.checks.data_loss import FLEET_CHECKS
-from switchback.analysis.report import Check, Conclusion, MetricResult, Verdict
+from switchback.analysis.report import SHIPPABLE, Check, Conclusion, MetricResult, Verdict
 from switchback.analysis.verdicts.headline import amount, cause_of, change_of, worst_case_of
 from switchback.analysis.verdicts.losses import explanations
 from switchback.analysis.verdicts.rule import guard_of, harm, harm_margin_of, tail_harm
 
-SHIPPABLE = ("better", "no_difference")
 CLEARED = ("safe", "bounded")
 """Every other standing is in the way of shipping."""
 

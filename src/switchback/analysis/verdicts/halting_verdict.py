@@ -4,9 +4,8 @@ The verdict is a sequential test, so to stop on it adds no error. Late data, or 
 could still change what the same blocks say. So the verdict is stored with the halt.
 """
 
-from msgspec.structs import replace
-
 from switchback.analysis.report import DO_NOT_SHIP, HALT, Results
+from switchback.analysis.verdicts.checklist import PASSED, Case, Finding
 from switchback.analysis.verdicts.headline import cause_of, change_of
 from switchback.analysis.verdicts.losses import calls_for_halt, withheld_loss
 from switchback.schedule.versions import HaltingVerdict, History
@@ -28,13 +27,16 @@ def halting_verdict(found: Results) -> HaltingVerdict | None:
     )
 
 
-def as_at_its_halt(found: Results, history: History) -> Results:
+def check_stored_halt(case: Case, history: History) -> Finding:
     if (halting := history.halting_verdict) is None:
-        return found
+        return PASSED
     ground = "loss" if halting.withheld else "verdict"
     reason = f"The experiment halted itself on this {ground}, from the blocks before {halting.end_block:,}."
-    if found.verdict != halting.given:
-        reason += f" It stands, though by now those blocks alone would give `{found.verdict}`."
-        found = replace(found, next_steps=())
-    headline = f"{DO_NOT_SHIP} {halting.finding}"
-    return replace(found, verdict=halting.given, headline=headline, reasons=(reason, *found.reasons))
+    if differs := case.verdict != halting.given:
+        reason += f" It stands, though by now those blocks alone would give `{case.verdict}`."
+    return Finding(
+        objection=halting.given,
+        headline=f"{DO_NOT_SHIP} {halting.finding}",
+        reasons=(reason, *case.reasons),
+        next_steps=() if differs else case.next_steps,
+    )

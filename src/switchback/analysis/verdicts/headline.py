@@ -1,7 +1,5 @@
 """The first line of a result: what to do and why, in words for someone who will read no further."""
 
-from msgspec.structs import replace
-
 from switchback.analysis.report import (
     ALL_LEFT_OUT,
     DO_NOT_SHIP,
@@ -10,7 +8,6 @@ from switchback.analysis.report import (
     KEEP_RUNNING,
     MIN_PAIRS,
     SHIP,
-    Conclusion,
     Interval,
     MetricResult,
     Results,
@@ -48,20 +45,10 @@ _CAUSES = {
 }
 
 
-def announced(results: Results, conclusion: Conclusion) -> Results:
-    return replace(
-        results,
-        verdict=conclusion.verdict,
-        headline=_headline(results, conclusion).strip(),
-        reasons=tuple(dict.fromkeys(conclusion.reasons)),
-        next_steps=tuple(dict.fromkeys(conclusion.next_steps)),
-    )
-
-
-def _headline(results: Results, conclusion: Conclusion) -> str:
-    primary, cause = results.metrics[0], conclusion.cause
+def headline_of(results: Results, cause: str, remedy: str) -> str:
+    primary = results.metrics[0]
     stop = HALT if results.running else DO_NOT_SHIP
-    match conclusion.verdict:
+    match results.verdict:
         case "harmful":
             return f"{stop} Treatment is harmful: {cause}."
         case "worse":
@@ -72,11 +59,11 @@ def _headline(results: Results, conclusion: Conclusion) -> str:
             action = KEEP_RUNNING if results.running else "Do not ship on this evidence."
             if results.pairs and not primary.count and ALL_LEFT_OUT not in primary.reasons:
                 action = FIX_RECORDING
-            return f"{action} The verdict is undecided: {_open_question(results, cause)}. {conclusion.remedy}"
+            return f"{action} The verdict is undecided: {_open_question(results, cause)}. {remedy}".strip()
     worse = " and ".join(change_of(row) for row in results.metrics[1:] if row.verdict == "worse")
     though = worse and f", though it {worse}"
     wait = (KEEP_RUNNING if results.running else "Do not ship yet.") if results.longest_hold_left_us else ""
-    if conclusion.verdict == "no_difference":
+    if results.verdict == "no_difference":
         margin, so_far = amount(primary.margin or 0, primary.unit), wait and " so far"
         moves = f"treatment moves {primary.name} by less than {margin}{though}"
         action = wait or "Choose on other grounds."

@@ -3,20 +3,17 @@
 from collections import defaultdict
 
 import numpy as np
-from msgspec.structs import replace
 
 from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.inputs.table import Table
-from switchback.analysis.report import Conclusion, Results
-from switchback.analysis.verdicts.headline import announced
+from switchback.analysis.verdicts.checklist import PASSED, Finding
 
 _STEP = (
     'Name one unit, as in NAME_seconds, or give a histogram or a gauge a unit such as "ms", and run again.'
 )
 
 
-def despite_mixed_units(found: Results, panel: Panel, table: Table) -> Results:
-    """Harm stands, since control is the safe side."""
+def check_units(panel: Panel, table: Table) -> Finding:
     assert table.kept is not None
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
     clusters = defaultdict[str, dict[str, str]](dict)
@@ -29,9 +26,7 @@ def despite_mixed_units(found: Results, panel: Panel, table: Table) -> Results:
         for metric, its in sorted(clusters.items())
         if len(its) > 1 and metric in table.series
     }
-    if not reasons or found.verdict == "harmful":
-        return found
-    rows = tuple(replace(row, verdict="withheld") for row in found.metrics)
+    if not reasons:
+        return PASSED
     cause = f"the sources of {' and '.join(reasons)} use different units"
-    conclusion = Conclusion("withheld", cause, tuple(reasons.values()), (_STEP,))
-    return announced(replace(found, metrics=rows), conclusion)
+    return Finding(objection="voids", cause=cause, reasons=tuple(reasons.values()), next_steps=(_STEP,))

@@ -27,8 +27,9 @@ from switchback.analysis.estimates.quantiles import (
     quantile_effect,
     value_step,
 )
-from switchback.analysis.report import Check, Interval, MetricResult
-from switchback.analysis.verdicts.guardrails import CLEARED, SHIPPABLE
+from switchback.analysis.report import SHIPPABLE, Check, Interval, MetricResult
+from switchback.analysis.verdicts.checklist import OF_STATUS, ruled
+from switchback.analysis.verdicts.guardrails import CLEARED
 from switchback.analysis.verdicts.headline import amount
 from switchback.analysis.verdicts.lasting import CLEAR, clear_range, in_all, lasting_range
 from switchback.analysis.verdicts.rule import (
@@ -90,7 +91,7 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
     if not (answer.holds and answer.look.of_primary and launch.low is not None and is_clear):
         return row
     declared = table.settles_within_us is not None
-    holds = filter(None, (answer.holds, *answer.beside.despite_rival))
+    holds = filter(None, (answer.holds, *answer.beside.with_rival))
     ranges = [lasting_range(each, biased, answer.look.final, declared) for each in holds]
     if answer.beside_all:
         ranges.append(clear_range(answer.beside_all[0]))
@@ -107,7 +108,7 @@ def launch_checks(measure: Measure, row: MetricResult, answer: Answer, short: In
     return [check, *evidence] if check.status == "passed" else [check]
 
 
-def despite_loss(loss: DataLoss, row: MetricResult) -> tuple[MetricResult, list[Check]]:
+def allowing_for_loss(loss: DataLoss, row: MetricResult) -> tuple[MetricResult, list[Check]]:
     """With room in its interval for an arm that seems to break under strain, whatever the verdict.
 
     The checks ask whether what was lost could take away the verdict that the row is heading for.
@@ -130,7 +131,7 @@ def despite_loss(loss: DataLoss, row: MetricResult) -> tuple[MetricResult, list[
     return row, [*checks, Check("silenced", "passed", finding, bears=True)]
 
 
-def guardrail_despite_loss(
+def guardrail_allowing_for_loss(
     measure: Measure, row: MetricResult, q: float | None, found: list[Hidden], trust: Trust
 ) -> MetricResult:
     """Its bound allows for what treatment's outages could hide. That proves no harm, and rules none out."""
@@ -182,7 +183,7 @@ def concluded(row: MetricResult, checks: Sequence[Check]) -> MetricResult:
     doubts = failed or [check for check in checks if check.status == "suspect"]
     reasons = [*row.reasons, *(check.finding for check in doubts)]
     if doubts:
-        verdict = "withheld" if failed else "undecided"
+        verdict = ruled(verdict, (OF_STATUS[check.status] for check in doubts))
     elif row.effect is not None and row.low is None:
         reasons.append(
             "Every pair so far ran its arms in the same order, or in step with another experiment's, so a "
@@ -255,11 +256,11 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     row = replace(row, checks=tuple(filter(None, checks)))
     if answer.settled:
         whole = answered(measure, blank, answer_from_holds(with_incidents=True), found.interval)
-        row = _despite_incidents(row, whole, look)
+        row = _allowing_for_incidents(row, whole, look)
     return concluded(row, (*trust.checks, *row.checks))
 
 
-def _despite_incidents(row: MetricResult, whole: MetricResult, look: Look) -> MetricResult:
+def _allowing_for_incidents(row: MetricResult, whole: MetricResult, look: Look) -> MetricResult:
     """One spell can decide an arm's quantile. It proves nothing, but treatment's own may be its doing.
 
     So if the `whole` run is worse for treatment, the bound takes in that harm too.

@@ -6,35 +6,36 @@ shift, but cutting both tails also narrows the interval. `harmful` and `worse` a
 """
 
 from collections.abc import Callable, Collection, Iterator
+from dataclasses import replace
 
 import numpy as np
-from msgspec.structs import replace
 
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Flags, Floats, Integers, Table
-from switchback.analysis.report import SET_ASIDE, Answer, BothAnswers, Conclusion, MetricResult, Results
-from switchback.analysis.verdicts.guardrails import SHIPPABLE
-from switchback.analysis.verdicts.headline import amount, announced, signed
+from switchback.analysis.report import SET_ASIDE, SHIPPABLE, Answer, BothAnswers, MetricResult, Verdict
+from switchback.analysis.verdicts.checklist import PASSED, Case, Finding
+from switchback.analysis.verdicts.headline import amount, signed
 from switchback.schedule.versions import History
 
-Judge = Callable[[Collection[int]], tuple[Results, Table]]
-"""The results without these pairs, and the table that they are from."""
+Judge = Callable[[Collection[int]], tuple[Case, Table]]
+"""The case without these pairs, and the table that they are from."""
 
 
-def with_set_asides(history: History, judge: Judge) -> Results:
+def weigh_set_asides(history: History, judge: Judge) -> Case:
+    """The numbers to judge, with their check."""
     whole, table = judge(())
     first = table.first_block // 2
     run, grid = set(range(first, first + table.pairs)), history.experiment
     spans = [(each, run.intersection(each.pairs(grid))) for each in history.set_asides]
     if not (spans := [(each, pairs) for each, pairs in spans if pairs]):
-        return whole
+        return whole.checked(set_aside=PASSED)
     # Each step is judged, or a later set-aside could clear the harm that an earlier one uncovered.
     answers, aside = [whole], set[int]()
     for _, pairs in spans:
         aside |= pairs
         without, table = judge(aside)
         answers.append(without)
-    found = without
+    found, finding = without, PASSED
     notes = [
         f"With every pair, the verdict is {described(whole)}.",
         f"Without the {len(aside):,} set aside, of {table.pairs:,} pairs, it is {described(without)}.",
@@ -47,33 +48,33 @@ def with_set_asides(history: History, judge: Judge) -> Results:
         chosen = [pairs for each, pairs in spans if not each.is_blind(grid)]
         mirrored = without
         if chosen:
-            mirrored = judge(aside | best_pairs(table, without, without.metrics[0], chosen))[0]
-        if mirrored.verdict != without.verdict:
-            found = _unconfirmed(without, mirrored)
-        else:
-            caveat = f"That is without the hours that were set aside. With them it is {whole.verdict}."
-            word = "This rests on the word of whoever set hours aside, that the change did no harm in them."
-            found = replace(
-                without, headline=f"{without.headline} {caveat}", reasons=(*without.reasons, word)
-            )
+            mirrored = judge(aside | best_pairs(table, without.verdict, without.numbers.metrics[0], chosen))[
+                0
+            ]
+        stands = mirrored.verdict == without.verdict
+        finding = _on_their_word(whole) if stands else _unconfirmed(without, mirrored)
     both = BothAnswers(tuple(sorted(aside)), _answer(whole), _answer(without))
     notes += [SET_ASIDE + each.described(grid) for each, _ in spans]
-    return replace(found, set_aside=both, notes=(*found.notes, *notes))
+    return found.with_numbers(set_aside=both).checked(set_aside=replace(finding, notes=tuple(notes)))
 
 
-def _unconfirmed(without: Results, mirrored: Results) -> Results:
+def _on_their_word(whole: Case) -> Finding:
+    unseen = f"harm in the hours that were set aside, with which the verdict is {whole.verdict}"
+    word = "This rests on the word of whoever set hours aside, that the change did no harm in them."
+    return Finding(unseen=(unseen,), reasons=(word,))
+
+
+def _unconfirmed(without: Case, mirrored: Case) -> Finding:
     reason = (
         "The hours were set aside after they could be seen. Without twice as many of treatment's best "
         f"hours too, the verdict is {described(mirrored)}."
     )
-    step = "Let the experiment run." if without.running else "Run a new experiment."
+    step = "Let the experiment run." if without.numbers.running else "Run a new experiment."
     cause = "that rests on which hours were set aside"
-    primary, *guardrails = without.metrics
-    without = replace(without, metrics=(replace(primary, verdict="undecided"), *guardrails))
-    return announced(without, Conclusion("undecided", cause, (reason,), (step,)))
+    return Finding(objection="delays", cause=cause, reasons=(reason,), next_steps=(step,))
 
 
-def best_pairs(table: Table, found: Results, row: MetricResult, chosen: list[set[int]]) -> set[int]:
+def best_pairs(table: Table, verdict: Verdict, row: MetricResult, chosen: list[set[int]]) -> set[int]:
     """For each choice, the two stretches of its length in which this row does most for the verdict.
 
     Short pairs answer for short pairs, and held ones for held ones, since only those show what lasts.
@@ -82,7 +83,7 @@ def best_pairs(table: Table, found: Results, row: MetricResult, chosen: list[set
     contrast, compared = measure.contrast, np.asarray(table.schedule.compared.any(axis=0))
     left = contrast.without_arms(measure.values, measure.cells) * measure.counts * (2 * contrast.treated - 1)
     raises = left.sum(axis=0).reshape(-1, 2).sum(axis=1)
-    towards_zero = row.primary and found.verdict != "better"
+    towards_zero = row.primary and verdict != "better"
     upwards = (row.effect or 0) < 0 if towards_zero else row.better == "higher"
     favour = raises if upwards else -raises
     free = np.asarray(contrast.seen.any(axis=0).reshape(-1, 2).any(axis=1))
@@ -107,17 +108,18 @@ def _best_stretch(favour: Floats, length: int) -> slice:
     return slice(start, start + length)
 
 
-def _answer(found: Results) -> Answer:
-    return Answer(found.verdict, found.effect, found.low, found.high)
+def _answer(case: Case) -> Answer:
+    return Answer(case.verdict, case.numbers.effect, case.numbers.low, case.numbers.high)
 
 
-def described(found: Results) -> str:
-    if found.verdict == "withheld":
+def described(case: Case) -> str:
+    found, verdict = case.numbers, case.verdict
+    if verdict == "withheld":
         return "`withheld`"
     if found.effect is None:
-        return f"`{found.verdict}`, with no numbers"
+        return f"`{verdict}`, with no numbers"
     size = "+" * (found.effect > 0) + amount(found.effect, found.metrics[0].unit)
     ends = (
         "" if found.low is None or found.high is None else f" ({signed(found.low)} to {signed(found.high)})"
     )
-    return f"`{found.verdict}`, with an effect of {size}{ends}"
+    return f"`{verdict}`, with an effect of {size}{ends}"

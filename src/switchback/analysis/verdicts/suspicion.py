@@ -14,7 +14,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from switchback.analysis.inputs.table import Flags
-from switchback.analysis.report import DO_NOT_SHIP, Conclusion, Results
+from switchback.analysis.report import DO_NOT_SHIP, SHIPPABLE
+from switchback.analysis.verdicts.checklist import PASSED, Case, Finding
 from switchback.clock import SECOND_US
 from switchback.ledger.histogram import bucket_of
 from switchback.ledger.seal import ExcludedSummary, MetricSummary, Seal
@@ -102,50 +103,75 @@ def unhealed(history: History, since_us: int) -> tuple[str, ...]:
     return tuple(dict.fromkeys(one.why for one in lasting if one.recovered_us is None and not one.trip.lacks))
 
 
-def despite_suspicion(found: Results, history: History) -> Conclusion | None:
-    """What to say in place of a verdict that would clear treatment, or not tell of a suspension in force."""
-    in_force = [one for one in history.suspensions if one.until_us is None and found.running]
-    if in_force and found.verdict in ("better", "no_difference", "undecided"):
-        cause = f"treatment is suspended on {in_force[-1].where}, because {in_force[-1].why}"
-        remedy = in_force[-1].trip.outlook
-        steps = found.next_steps if found.verdict == "undecided" else ()
-        return Conclusion("undecided", cause, found.reasons, (_LOOK, *steps), remedy)
-    left_open = found.verdict == "undecided" and not found.running
-    if (one := history.suspicion()) is None or not (
-        left_open or found.verdict in ("better", "no_difference")
-    ):
-        return None
+def check_harm_watch(case: Case, history: History) -> Finding:
+    if not (trip := history.trip):
+        return PASSED
+    reason = (
+        f"The experiment halted itself: {trip}. Any numbers here are from the pairs that ended before that."
+    )
+    step = (
+        "`switchback blocks` shows the last blocks once they are sealed. Find out how the change does this "
+        "harm, and fix that before you test it again."
+    )
+    return Finding(
+        objection="harmful",
+        cause=f"{trip}, so the experiment halted itself",
+        reasons=(reason,),
+        keeps_reasons=case.verdict == "harmful",
+        next_steps=(step,),
+    )
+
+
+def check_suspicion(case: Case, history: History) -> Finding:
+    """No verdict may clear treatment, or be silent on a suspension in force."""
+    running, is_open = case.numbers.running, case.verdict == "undecided"
+    if not (is_open or case.verdict in SHIPPABLE):
+        return PASSED
+    if in_force := [one for one in history.suspensions if one.until_us is None and running]:
+        return Finding(
+            objection="waits",
+            cause=f"treatment is suspended on {in_force[-1].where}, because {in_force[-1].why}",
+            remedy=in_force[-1].trip.outlook,
+            keeps_reasons=True,
+            next_steps=(_LOOK, *(case.next_steps if is_open else ())),
+        )
+    if (one := history.suspicion()) is None or (is_open and running):
+        return PASSED
     remedy = (
         "It is settled once treatment has run for longer than that without harm, or the harm has come back. "
         f"That takes traffic on {one.witness}."
-        if found.running
+        if running
         else "Find the cause, or run it again."
     )
-    reason = f"Treatment was suspended on {one.where}, because {one}. Nothing has shown another cause."
-    return Conclusion("undecided", str(one), (reason, *found.reasons), (remedy, _LOOK), remedy)
+    return Finding(
+        objection="waits",
+        cause=str(one),
+        remedy=remedy,
+        reasons=(f"Treatment was suspended on {one.where}, because {one}. Nothing has shown another cause.",),
+        keeps_reasons=True,
+        next_steps=(remedy, _LOOK),
+    )
 
 
-def with_open_harm_first(found: Results, history: History) -> Results:
+def check_open_harm(case: Case, history: History) -> Finding:
     """For a run that stopped with no verdict. Its numbers leave the harm out, so more are no cure."""
     halted = history.halted_us is not None
-    if found.running or history.halted_itself or found.verdict not in ("undecided", "withheld"):
-        return found
+    if case.numbers.running or history.halted_itself or case.verdict not in ("undecided", "withheld"):
+        return PASSED
     if in_force := [one for one in history.suspensions if one.until_us is None and one.trip.lacks != "usual"]:
         one, when = in_force[-1], " at the halt" if halted else " at its end"
     elif halted and (suspect := history.suspicion()):
         one, when = suspect, ""
     else:
-        return found
+        return PASSED
     headline = (
         f"{DO_NOT_SHIP} Treatment may be harmful: it was suspended on {one.where}{when}, because {one}. "
-        f"The verdict is {found.verdict}, and any numbers here may leave that harm out."
+        f"The verdict is {case.verdict}, and any numbers here may leave that harm out."
     )
     step = "Find out whether the change caused that harm, before you test it again."
-    return replace(
-        found,
+    return Finding(
+        objection="warns",
         headline=headline,
-        next_steps=(step, _LOOK, *(found.next_steps if found.verdict == "withheld" else ())),
-        needed_pairs=None,
-        needed_us=None,
-        halted_in_harm=True,
+        reasons=case.reasons,
+        next_steps=(step, _LOOK, *(case.next_steps if case.verdict == "withheld" else ())),
     )

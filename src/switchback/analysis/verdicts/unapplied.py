@@ -4,12 +4,10 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.inputs.table import Floats, Table
-from switchback.analysis.report import Conclusion, Results
-from switchback.analysis.verdicts.headline import announced
+from switchback.analysis.verdicts.checklist import PASSED, Finding
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.rules import suggestion
 from switchback.wire.stamp import Arm
@@ -35,14 +33,11 @@ class _Lack(NamedTuple):
     step: str
 
 
-def despite_unapplied(
-    found: Results, panel: Panel, table: Table, experiment: Experiment
-) -> tuple[Results, list[str]]:
-    """The results, and notes to add. Harm stands, since something did it."""
+def check_applied(panel: Panel, table: Table, experiment: Experiment) -> Finding:
     assert table.confirmed is not None
     treated = table.confirmed * (table.schedule.arms == Arm.TREATMENT)
     if not treated.any():
-        return found, []
+        return PASSED
     applied = panel.applied(table.clusters, _blocks(table))
     settings, notes, reasons, steps, lacking = experiment.changed_settings, [], [], [], []
     if not settings and not any(treated[where].any() for names, where in applied if names is None):
@@ -54,18 +49,18 @@ def despite_unapplied(
         lacks = [each for each in _lacks(setting, treated, panel, table) if each.measurements.any()]
         texts = [_described(setting, each, treated, table) for each in lacks]
         share = sum(each.measurements.sum() for each in lacks) / treated.sum()
-        if share > MOST_UNAPPLIED and found.verdict != "harmful":
+        if share > MOST_UNAPPLIED:
             lacking.append(setting)
             reasons += texts
             steps += [each.step for each in lacks]
         else:
             notes += texts
-    if reasons:
-        cause = "nothing applied the " + (f"setting {' or '.join(lacking)}" if settings else "arm")
-        rows = tuple(replace(row, verdict="withheld") for row in found.metrics)
-        conclusion = Conclusion("withheld", cause, tuple(reasons), tuple(dict.fromkeys(steps)))
-        found = announced(replace(found, metrics=rows), conclusion)
-    return found, notes
+    if not reasons:
+        return Finding(notes=tuple(notes))
+    cause = "nothing applied the " + (f"setting {' or '.join(lacking)}" if settings else "arm")
+    return Finding(
+        objection="voids", cause=cause, reasons=tuple(reasons), next_steps=tuple(steps), notes=tuple(notes)
+    )
 
 
 def _blocks(table: Table) -> range:

@@ -4,12 +4,10 @@ from collections.abc import Mapping
 from itertools import compress
 
 import numpy as np
-from msgspec.structs import replace
 
 from switchback.analysis.inputs.table import NO_ARM, Flags, Table
-from switchback.analysis.report import MIN_PAIRS, Conclusion, Results, Verdict
-from switchback.analysis.verdicts.guardrails import SHIPPABLE
-from switchback.analysis.verdicts.headline import announced
+from switchback.analysis.report import MIN_PAIRS, Results
+from switchback.analysis.verdicts.checklist import PASSED, Finding
 
 MOST_UNREPORTED = 0.05
 """Of the stated weight. Up to this, the first line names the clusters that it does not cover."""
@@ -18,26 +16,27 @@ MOST_GONE_QUIET = 0.5
 _NAMED = 5
 
 
-def despite_unreported(found: Results, table: Table, weights: Mapping[str, float]) -> Results:
-    """`weights` are those of the clusters that are listed now. Harm in the others stands."""
-    if found.effect is None or not (silent := [name for name in _unreported(table) if name in weights]):
-        return found
+def check_unreported(numbers: Results, table: Table, weights: Mapping[str, float]) -> Finding:
+    """`weights` are those of the clusters that are listed now."""
+    if numbers.effect is None or not (silent := [name for name in _unreported(table) if name in weights]):
+        return PASSED
     silent.sort(key=lambda name: -weights[name])
     share = sum(map(weights.__getitem__, silent)) / sum(weights.values())
     names = ", ".join(silent[:_NAMED]) + f" and {len(silent) - _NAMED} more" * (len(silent) > _NAMED)
     cause = f"too little was measured in {names}, with {share:.1%} of the stated weight"
     reason = f"The numbers leave out part of the fleet: {cause}."
-    if found.verdict not in SHIPPABLE:
-        return replace(found, reasons=(*found.reasons, reason))
     pairs = dict(zip(table.clusters, _measured(table).sum(axis=1), strict=True))
     unknown = sum(weights[name] for name in silent if pairs[name] < MIN_PAIRS) / sum(weights.values())
     if unknown <= MOST_UNREPORTED and share <= MOST_GONE_QUIET:
-        headline = f"{found.headline} It does not cover {names}, where too little was measured."
-        return replace(found, headline=headline, reasons=(*found.reasons, reason))
+        return Finding(unseen=(f"harm in {names}, where too little was measured",), reasons=(reason,))
     step = "Compare `clusters` with the names that nodes connect under, and drop any that serves nothing."
-    verdict: Verdict = "undecided" if found.running else "withheld"
-    found = replace(found, metrics=(replace(found.metrics[0], verdict=verdict), *found.metrics[1:]))
-    return announced(found, Conclusion(verdict, cause, (reason,), (step,), step))
+    return Finding(
+        objection="delays" if numbers.running else "bars",
+        cause=cause,
+        remedy=step,
+        reasons=(reason,),
+        next_steps=(step,),
+    )
 
 
 def _measured(table: Table) -> Flags:

@@ -5,14 +5,12 @@ windows count, since a flip may itself replace pods.
 """
 
 import numpy as np
-from msgspec.structs import replace
 
 from switchback.analysis.checks.by_arm import CLUSTERS_ERROR, Lean
 from switchback.analysis.inputs.moments import bunched
 from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.inputs.table import Floats, Table
-from switchback.analysis.report import Conclusion, Results
-from switchback.analysis.verdicts.headline import announced
+from switchback.analysis.verdicts.checklist import PASSED, Finding
 from switchback.wire.stamp import Arm
 
 ERROR = 0.005
@@ -28,27 +26,23 @@ _SCHEDULED = (
 )
 
 
-def despite_vanishings(found: Results, panel: Panel, table: Table) -> tuple[Results, list[str]]:
-    """With a note on what the arms rest on. A verdict for control stands, since that is the safe side."""
+def check_vanished(panel: Panel, table: Table) -> Finding:
+    """With a note on what the arms rest on."""
     assert table.kept is not None
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
     absences = panel.absences(table.clusters, blocks)
     is_central, vanished = absences.central * table.kept > 0, absences.vanished * table.kept
     if not is_central.any():
-        return found, []
+        return PASSED
     by_apps = (where for names, where in panel.applied(table.clusters, blocks) if names is None)
-    notes = [_SCHEDULED if any((where & is_central).any() for where in by_apps) else _READ_BACK]
+    note = _SCHEDULED if any((where & is_central).any() for where in by_apps) else _READ_BACK
     bunches = [*bunched(absences.vanished_moments.astype(np.int64) * table.kept, vanished)]
     leans = (_lean(table, vanished, arm) or _timed(table, bunches, arm) for arm in Arm)
-    if not (reasons := tuple(filter(None, leans))):
-        return found, notes + [f"{_counts(table, vanished)} That may be ordinary churn."] * bool(
-            vanished.any()
-        )
-    if found.verdict in ("harmful", "worse"):
-        return found, [*notes, *reasons]
-    rows = tuple(replace(row, verdict="withheld") for row in found.metrics)
-    conclusion = Conclusion("withheld", "series vanish more often under one arm", reasons, (_STEP,))
-    return announced(replace(found, metrics=rows), conclusion), notes
+    if reasons := tuple(filter(None, leans)):
+        cause = "series vanish more often under one arm"
+        return Finding(objection="taints", cause=cause, reasons=reasons, next_steps=(_STEP,), notes=(note,))
+    churn = f"{_counts(table, vanished)} That may be ordinary churn."
+    return Finding(notes=(note, churn) if vanished.any() else (note,))
 
 
 def _lean(table: Table, vanished: Floats, arm: Arm) -> str:

@@ -10,7 +10,7 @@ from switchback.analysis.estimates.breakdown import by_cluster, by_slice
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Look
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.report import Check, Interval, MetricResult
-from switchback.analysis.verdicts.rows import Trust, answered, concluded, despite_loss, launch_checks
+from switchback.analysis.verdicts.rows import Trust, allowing_for_loss, answered, concluded, launch_checks
 from switchback.analysis.verdicts.rule import is_large_regression
 
 MIN_UNCONFOUNDED_PAIRS = 12
@@ -30,7 +30,7 @@ def mean_result(
     # Loss comes before the biases, since it can look like one.
     checks = [*_check_tosses(measure), *loss.checks(), *biases.checks]
     if measure.table.primary_quantile is None:
-        row, bounds = despite_loss(loss, row)
+        row, bounds = allowing_for_loss(loss, row)
         checks += bounds
     elif not measure.guardrails:
         checks += loss.check_left_out()  # The primary quantile's mean is a guardrail like any other.

@@ -1,0 +1,89 @@
+"""The harm that a table cannot show, each kind as the object of "This run cannot rule out".
+
+Each has the data of a sound run, so none withholds a verdict. A full run on the default coin, with counted
+requests and no deaths, has nothing to say.
+"""
+
+import math
+from collections.abc import Iterator
+
+from switchback.analysis.checks.blind_spots import has_sources, uncounted_hangs
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.inputs.table import Table
+from switchback.analysis.report import MetricResult
+from switchback.analysis.verdicts.checklist import Finding, could_not_see
+from switchback.wire.stamp import Arm
+
+_DEATHS_Z = 1.645
+"""For a bound of 95%."""
+_LEAST_TOLD = 0.00005
+"""A smaller share would read as 0.00%."""
+_UNTESTED = {
+    "carry_over": "carry-over after the washout",
+    "long_holds": "carry-over that outlasts a block",
+    "minutes": "another effect in the minutes that the washout drops",
+}
+"""For the primary metric's checks that had nothing to test."""
+
+
+def check_unseen(measure: Measure, primary: MetricResult, of_file: bool) -> dict[str, Finding]:
+    table, hung = measure.table, uncounted_hangs(measure) or 0
+    absent = (name for name, each in table.series.items() if each.inferred)
+    return {
+        "crashes": could_not_see(_crashes(table, of_file)),
+        "shared": could_not_see(_shared(table)),
+        "deaths": could_not_see(_extra_deaths(table)),
+        "hangs": could_not_see(
+            f"requests that hung unseen, up to {hung:.2%} of treatment's" if hung >= _LEAST_TOLD else ""
+        ),
+        "hang_ups": could_not_see(),
+        "absent_series": could_not_see(
+            *(f"harm to {name}, whose series was mostly absent and read as 0" for name in absent)
+        ),
+        "unhealed": could_not_see(
+            *(f"lasting damage, since {harm} and that never healed" for harm in table.unhealed)
+        ),
+        "carry_over": could_not_see(*_untested(primary)),
+        "rare_harm": could_not_see(),
+    }
+
+
+def _crashes(table: Table, of_file: bool) -> str:
+    if of_file:
+        return "crashes or hung requests, which a file does not show"
+    if has_sources(table):
+        return "crashes that existing metrics do not show"
+    if table.unwatched is not None and table.unwatched[table.schedule.arms == Arm.TREATMENT].any():
+        return "crashes in the blocks where some apps would not have reported a death"
+    return ""
+
+
+def _shared(table: Table) -> str:
+    """Such harm falls on both arms, unless the fleet flips together."""
+    schedule = table.schedule
+    if schedule.sides is None and (schedule.only_together or schedule.together.all()):
+        return ""
+    return "harm through anything that the clusters share, since they ran opposite arms"
+
+
+def _untested(primary: MetricResult) -> Iterator[str]:
+    for check in primary.checks:
+        if check.status == "untested" and check.name != "shared":
+            yield _UNTESTED.get(check.name, f"what the check `{check.name}` looks for")
+
+
+def _extra_deaths(table: Table) -> str:
+    """Deaths that do not lean to one arm pass their check, though their noise can hide some of its own."""
+    if not table.deaths or table.kept is None:
+        return ""
+    ours, theirs = (table.deaths[1][(table.schedule.arms == arm) & table.kept] for arm in (1, 0))
+    if not (count := round(ours.sum())):
+        return ""
+    most = count
+    if theirs.size:
+        # They come in bursts, so they vary at least as much as independent events do.
+        error = math.sqrt(sum(max(each.var(), each.mean()) / each.size for each in (ours, theirs)))
+        most = math.ceil(ours.size * (ours.mean() - theirs.mean() + _DEATHS_Z * error))
+    if most >= count:
+        return f"that treatment caused the {f'{count:,} deaths' if count > 1 else 'one death'} under it"
+    return f"that treatment caused up to {most:,} of the {count:,} deaths under it" if most > 0 else ""
