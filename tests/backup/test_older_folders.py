@@ -64,3 +64,42 @@ def test_nodes_show_that_three_servers_are_on_older_folders(three_servers, cli, 
         gap["first_blocks"][row["cluster"]] <= row["block"] < gap["end_block"] for row in lost
     )
     assert "left alone" in cli("backup", tmp_path / "backup", check=False).stderr
+
+
+def test_apps_that_closed_in_order_show_it_after_the_blocks_were_sealed_again(one_server, cli, tmp_path):
+    def start():
+        one_server.bundle("s1").revision_file.unlink(missing_ok=True)
+        one_server.up()
+
+    def gaps():
+        return Client().get("/v1/experiments/e")["gaps"]
+
+    data, spool = one_server.folder / "data", tmp_path / "spool"
+    started(CLUSTERS, "hit", blocks=3600, missing_after_us=3_000_000)
+    with traffic(spool):
+        sealed_everywhere("e", 1)
+        one_server.kill("s1")
+        shutil.copytree(data, tmp_path / "snapshot")
+        start()
+        sealed_everywhere("e", last := Client().get("/v1/experiments/e")["block"] + 1)
+    with traffic(spool):  # With current disks, the notes are taken and show nothing.
+        until(lambda: not list(spool.glob("*/.answered-*")))
+        sealed_everywhere("e", last := last + 2)
+    assert gaps() == [] and Client().get("/v1/experiments/e")["state"] == "running"
+    published = seals("e")
+    one_server.kill("s1")
+    shutil.rmtree(data)
+    (tmp_path / "snapshot").rename(data)
+    start()
+    sealed_everywhere("e", last)
+    twice = {place for place, seal in seals("e").items() if published.get(place, seal).digest != seal.digest}
+    with traffic(spool):
+        until(lambda: not twice & seals("e").keys())
+    assert twice and Client().get("/v1/experiments/e")["state"] == "halted"
+    assert {(cluster, 0) for cluster in CLUSTERS} <= seals("e").keys()
+    cluster, block = min(twice)
+    assert Client().get(f"/v1/experiments/e/clusters/{cluster}/blocks/{block}")["state"] == "lost"
+    cli("audit", "e")
+    cli("export", "e", tmp_path / "export")
+    sealed = pq.read_table(tmp_path / "export" / "sealed", columns=["cluster", "block"]).to_pylist()
+    assert not twice & {(row["cluster"], row["block"]) for row in sealed}

@@ -10,6 +10,7 @@ from switchback.node.halt_file import halted
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.link import Link
 from switchback.node.own_watch import OwnWatch
+from switchback.node.spool import last_answer
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import GrantState, begun_us, is_over
 from switchback.wire.batch import Rows
@@ -129,6 +130,7 @@ class GrantHolder:
             task.cancel()
         await asyncio.wait(tasks)
         if finished:
+            last_answer.leave(self.spool)
             self.spool.folder.destroy()
         else:
             self.spool.folder.release()

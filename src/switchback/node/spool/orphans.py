@@ -14,6 +14,7 @@ from pathlib import Path
 from switchback.clock import boot_id
 from switchback.config import install_key
 from switchback.node.link.config import LinkConfig
+from switchback.node.spool import last_answer
 from switchback.node.spool.adoption import Orphan
 from switchback.node.spool.folder import DiskFolder, Folder, MemoryFolder, bytes_under, make_private
 from switchback.node.spool.proof import MARKER, Proof, is_local, leave_marker, proof_of_death
@@ -75,6 +76,7 @@ def new_folder(spools: Path, stream: str) -> Folder:
 async def adopt_orphans(spools: Path, link_config: LinkConfig) -> None:
     """Search and adopt until cancelled."""
     search = _Search(spools, link_config)
+    telling = asyncio.create_task(last_answer.tell(spools, link_config))
     try:
         for number in count():
             crowded = search.look(thorough=number % THOROUGH_EVERY == 0)
@@ -84,7 +86,7 @@ async def adopt_orphans(spools: Path, link_config: LinkConfig) -> None:
             else:
                 await asyncio.sleep(ALONE_INTERVAL_S if search.alone else SEARCH_INTERVAL_S)
     except asyncio.CancelledError:
-        for task in search.adoptions:
+        for task in (telling, *search.adoptions):
             task.cancel()
         raise
 
@@ -157,6 +159,7 @@ class _Search:
             self.whole_spools += delivered and not (spool.late or spool.dropped or spool.progress.lost)
             abandoned = time.time() - folder.changed_s() >= ABANDONED_S
             if (delivered and (orphan.known_dead or is_local(folder))) or abandoned:
+                last_answer.leave(spool)
                 folder.destroy()
             else:
                 self._left[name] = changed_s

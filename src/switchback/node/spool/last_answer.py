@@ -1,0 +1,76 @@
+"""What the servers last acknowledged to a stream that has closed, and so has left no spool.
+
+Apps that stop in order would otherwise take with them the only proof that the servers have since come back
+from older disks (see `server.ingest.rollback`). So each cluster keeps one note beside its spools. The next
+process takes it, and says it to the servers as a courier with no batches.
+"""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import msgspec
+
+from switchback.clock import Fix
+from switchback.node.link.config import LinkConfig
+from switchback.node.link.link import Link
+from switchback.node.link.state import Sender
+from switchback.node.spool.folder import UNLIMITED_BYTES, DiskFolder, MemoryFolder
+from switchback.node.spool.records import Origin, Progress
+from switchback.node.spool.spool import Spool
+from switchback.wire.messages import Answered, Grant
+
+TOLD_WITHIN_S = 7 * 24 * 3600
+
+
+class _Note(msgspec.Struct, frozen=True):
+    origin: Origin
+    answered: Answered
+
+
+class _Deaf:
+    def on_grant(self, grant: Grant) -> None: ...
+
+    def on_fix(self, fix: Fix) -> None: ...
+
+    def on_ack(self, next_seq: int) -> None: ...
+
+
+def leave(spool: Spool) -> None:
+    """Just before its folder is destroyed. Nothing is synced, since a lost note costs only that proof."""
+    folder, progress = spool.folder, spool.progress
+    if isinstance(folder, DiskFolder) and progress.granted and progress.answered_seq:
+        note = _Note(spool.origin, Answered(progress.answered_seq, *progress.granted, progress.ack_signature))
+        with contextlib.suppress(OSError):
+            (draft := folder.path / "answered").write_bytes(msgspec.msgpack.encode(note))
+            draft.replace(_path_for(folder.path.parent))
+
+
+async def tell(spools: Path, link_config: LinkConfig) -> None:
+    """The note stays until a server has heard it."""
+    path = _path_for(spools)
+    try:
+        found, stored = path.lstat(), path.read_bytes()
+        note = msgspec.msgpack.decode(stored, type=_Note)
+    except (OSError, ValueError):
+        return
+    if found.st_uid == os.geteuid() and time.time() - found.st_mtime < TOLD_WITHIN_S:
+        spool, answered = Spool(MemoryFolder(), note.origin, UNLIMITED_BYTES), note.answered
+        spool.progress = Progress(
+            next_seq=answered.next_seq,
+            answered_seq=answered.next_seq,
+            granted=(answered.opening, answered.revision),
+            ack_signature=answered.signature,
+        )
+        link = Link(link_config, spool, _Deaf(), link_config.clock.monotonic_us(), Sender.COURIER)
+        link.same_clock = False
+        await link.run()
+    with contextlib.suppress(OSError):
+        if path.read_bytes() == stored:
+            path.unlink()
+
+
+def _path_for(spools: Path) -> Path:
+    """No cluster's name begins with a dot."""
+    return spools.with_name(f".answered-{spools.name}")
