@@ -19,7 +19,9 @@ Sending a batch that is already cut is always safe. Cutting a new one, skipping 
 | Also the same hardware and inode in another boot | Chosen. `/etc/machine-id` and host names are often baked into images, so only the firmware's id and physical network cards count. |
 
 Clones that share a network address can fool the last rule. So after a reboot nothing new is cut, and the worst that a mistake does is
-name a live node lost for a span. A container that sees no hardware, and a volume that moves to another machine, pay the full wait.
+name a live node lost for a span. A volume that moves to another machine pays the full wait.
+So at first did a container that sees no hardware. Once a silent cache was kept until its Close, that wait had no end: one reboot excluded its cluster, and failed `halt`, until somebody marked it.
+Two boots that both show no hardware now count as one machine if the folder has the same inode on a local disk. A block-level copy of such a disk fools that, at the price above.
 The proof is a file's name and not a field of the log, because a power cut or a full disk can leave a folder with no intact record.
 
 ## Clones of a whole process

@@ -90,6 +90,29 @@ def test_after_a_reboot_of_the_same_machine_the_stream_is_closed(platform, orpha
         until(lambda: stream.close and not path.exists())
 
 
+@pytest.mark.parametrize(
+    ("then", "now", "is_local", "found"),
+    [
+        ("", "", True, "REBOOTED"),
+        ("", "", False, "NONE"),
+        ("card", "", True, "NONE"),
+        ("", "card", True, "NONE"),
+    ],
+)
+def test_a_container_that_sees_no_hardware_knows_a_reboot_by_its_own_disk(
+    tmp_path, monkeypatch, then, now, is_local, found
+):
+    (path := tmp_path / f"1-{os.urandom(16).hex()}").mkdir()
+    folder = DiskFolder(path)
+    monkeypatch.setattr(proof, "is_local", lambda _: is_local)
+    monkeypatch.setattr(proof, "hardware_id", lambda: then)
+    proof.leave_marker(folder)
+    monkeypatch.setattr(proof, "hardware_id", lambda: now)
+    monkeypatch.setattr(proof, "boot_id", lambda: "the next")
+    assert proof.proof_of_death(folder).name == found
+    folder.release()
+
+
 def as_version_1(cut):
     origin, progress, batches = msgspec.msgpack.decode(msgspec.msgpack.encode(cut))
     body = msgspec.msgpack.encode([origin, progress[:8], [batch[:4] for batch in batches]])

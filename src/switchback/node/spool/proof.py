@@ -25,7 +25,8 @@ class Proof(Enum):
     DIED = auto()
     """This is the very folder that it had locked, under this kernel."""
     REBOOTED = auto()
-    """This is the folder and the hardware that it ran on, in an earlier boot."""
+    """This is the folder and the hardware that it ran on, in an earlier boot. Where neither boot shows any
+    hardware, as in a container, it is the folder on a disk that no other machine can be using."""
     DIED_IF_SAME_BOOT = auto()
     """A release that left no marker wrote it, and no process here has its page mapped."""
     NONE = auto()
@@ -56,7 +57,8 @@ def proof_of_death(folder: DiskFolder) -> Proof:
         return Proof.NONE
     if then.boot == now.boot:
         return Proof.DIED if then.device == now.device else Proof.NONE
-    return Proof.REBOOTED if now.hardware and then.hardware == now.hardware else Proof.NONE
+    is_same_machine = then.hardware == now.hardware and (now.hardware or is_local(folder))
+    return Proof.REBOOTED if is_same_machine else Proof.NONE
 
 
 def is_local(folder: DiskFolder) -> bool:
