@@ -6,10 +6,10 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from switchback.agent.targets import notice
 from switchback.agent.targets.driver import Driver
-from switchback.agent.targets.handovers import Handovers
 from switchback.agent.targets.membership import Membership
 from switchback.agent.targets.observer import Look, Observer
 from switchback.agent.targets.pending import PendingRestore
@@ -157,12 +157,30 @@ async def test_an_agent_that_replaces_another_writes_nothing_until_that_has_left
     assert await agent.run(20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a flip that is yet to be made.")
 async def test_a_rollback_that_no_agent_has_read_yet_stands_as_another_starts():
     last = CacheState(0, pending_restore=ON_TREATMENT.encode(), agent=1, undone_us=0)
     agent = Driven(pool := Pool(CONTROL, takes_s=0), last, is_shared=True)
     await agent.run(5)
     assert len(pool.changes) == 1
+
+
+@pytest.mark.parametrize(
+    ("twin", "is_treated"), [("saw a rollback", False), ("saw none", True), ("is silent", True)]
+)
+async def test_a_newcomer_goes_by_its_twin_s_word_on_a_later_reading_than_its_own(twin, is_treated):
+    last = CacheState(0, pending_restore=ON_TREATMENT.encode(), agent=1, undone_us=0)
+    agent = Driven(pool := Pool(CONTROL, takes_s=0), last, is_shared=True)
+    await agent.run(1)
+    for rolled_back in (), ("e",) * (twin == "saw a rollback"):
+        assert len(pool.changes) == 1 and agent.observer.state is None
+        if twin != "is silent":
+            agent.grant.cache = replace(last, at_us=pool.now_us, rolled_back=rolled_back)
+        await agent.run(1)
+    await agent.run(12 if twin == "is silent" else 0)
+    assert (pool.changes[-1][1] == TREATMENT) == is_treated
+    agent.grant.name_is_shared = False
+    await agent.run(30)
+    assert (TREATMENT in (value for _, value in pool.changes)) == is_treated
 
 
 async def test_a_word_from_before_treatment_was_last_applied_excuses_no_rollback():
@@ -193,10 +211,25 @@ def test_a_watchdog_that_has_set_control_says_so_though_a_new_agent_has_its_fold
     assert not restorer.restore() and restorer._tell.called == is_shared
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The ledger does not say when it was seen.")
-def test_an_agent_does_not_inherit_a_rollback_that_was_a_watchdog_s_restore():
-    handovers = Handovers(first := CacheState(2 * S, rolled_back=("e",), agent=1, undone_us=0))
-    assert handovers.hear(CacheState(first.at_us, undone_us=S), False, 9 * S) == {"e"}
+@pytest.mark.parametrize("is_told_first", [False, True])
+@pytest.mark.parametrize(
+    ("undone_s", "stands"), [(0, False), (-9, True), (5, True)], ids=["then", "before treatment", "later"]
+)
+async def test_an_agent_does_not_inherit_a_rollback_that_was_a_watchdog_s_restore(
+    undone_s, stands, is_told_first
+):
+    first = Driven(pool := Pool(CONTROL, takes_s=0), None)
+    pool.now_us += 9 * S
+    assert await first.run(5)
+    pool.set(CONTROL)
+    undone_us = pool.now_us + undone_s * S
+    await first.run(9)
+    last = first.observer.state
+    assert last.rolled_back == ("e",)
+    agent = Driven(pool, replace(last, undone_us=undone_us * is_told_first))
+    await agent.run(2)
+    hear(agent, undone_us)
+    assert bool(await agent.run(30)) != stands
 
 
 async def test_that_word_leaves_the_new_agent_s_state_as_it_is(monkeypatch):

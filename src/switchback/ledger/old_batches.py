@@ -18,8 +18,8 @@ _FIRST_READ_IN: dict[type[Struct], dict[str, Format]] = {
     Batch: {"suspensions": 7, "clients": 7},
     Death: {"is_inherited": 7},
     Dropped: {"node": 7},
-    CacheAnswer: {"converges_us": 7},
-    CacheState: {"returned_as": 6, "overwritten": 7},
+    CacheAnswer: {"converges_us": 7, "warning": 7},
+    CacheState: {"returned_as": 6, "overwritten": 7, "rollback_us": 7},
     SourceReport: {"vanished": 7},
     SourceState: {"lacks": 6, "central": 7},
 }

@@ -60,6 +60,8 @@ class CacheAnswer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The cache has said that it would take treatment."""
     converges_us: Count = 0
     """How long a flip may take, which the washout must cover. 0 if it is not known to take time."""
+    warning: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)] = ""
+    """What an arm that is allowed would cost the cache."""
 
 
 class CacheFinding(msgspec.Struct, frozen=True):
@@ -70,6 +72,7 @@ class CacheFinding(msgspec.Struct, frozen=True):
     problem: str
     tried_treatment: bool = False
     converges_us: int = 0
+    warning: str = ""
 
 
 class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -100,6 +103,9 @@ class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """From a watchdog: the `instance` that answers at a retired cache's address."""
     overwritten: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)] = ""
     """Which deploy tool has lately put control back, and what would stop it."""
+    rollback_us: tuple[Instant, Instant] | None = None
+    """An `undone_us` after the first of these, and up to the second, shows that `rolled_back` was no
+    person's doing. The second is when that was seen."""
 
 
 class Duty(msgspec.Struct, frozen=True, array_like=True, gc=False):

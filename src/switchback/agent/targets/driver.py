@@ -18,7 +18,7 @@ from switchback.agent.stream import AgentStream
 from switchback.agent.targets import dry_run, left_behind
 from switchback.agent.targets.crashes import Crashes
 from switchback.agent.targets.cut_short import owing_for_cut_short
-from switchback.agent.targets.handovers import Handovers, LastWatchdog
+from switchback.agent.targets.handovers import Handovers, LastWatchdog, Twin
 from switchback.agent.targets.keeper import Keeper
 from switchback.agent.targets.membership import Membership
 from switchback.agent.targets.observer import SERVES_NOTHING, Look, Observer, digest_of, is_another_server
@@ -99,6 +99,9 @@ class Driver:
         self._stopping = False
         self._began_us = self._read_us = clock.monotonic_us()
         self._last_watchdog: LastWatchdog | None = None
+        self._twin: Twin | None = None
+        """Until that has spoken, this agent sends no state, which would hide the twin's."""
+        self._has_met_others = False
         self._silence, self._crashes = Silence(), Crashes(stream.spool.origin.node)
         self._read_took_us = 0
         self._answer: CacheAnswer | None = None
@@ -109,7 +112,7 @@ class Driver:
         return [self._observer]
 
     def stop(self) -> None:
-        self._stopping = True
+        self._stopping, self._twin = True, None
         self._stream.news.set()
 
     async def run(self) -> None:
@@ -251,6 +254,9 @@ class Driver:
     def _choose(self, observed: Observed, now_us: int, decisions: Mapping[str, Decision]) -> Step:
         before, wanted = self._state, self._wanted(decisions)
         step = choose(before, wanted, observed, now_us, self._watch.orders.spec.converges_us)
+        wants_treatment = any(want.values not in ({}, want.control) for want in wanted.wants)
+        if self._twin and wants_treatment and step.action is Action.APPLY:
+            return Step(before)
         if now := self._stream.now():
             self._handovers.note(step.state.rolled_back - before.rolled_back, now.high_us)
             served = step.state.settings_in(Phase.SERVING) - before.settings_in(Phase.SERVING)
@@ -309,15 +315,23 @@ class Driver:
     def _follow_others(self, grant: Grant, now_us: int) -> None:
         """The control that another has set may still be spreading, so it is seen through before treatment."""
         monotonic_us = self._clock.monotonic_us()
+        self._await_twin(grant, now_us)
         if (explained := self._handovers.hear(grant.cache, grant.name_is_shared, now_us)) is not None:
             self._state = self._state.undone_by_another(explained)
             self._last_watchdog = LastWatchdog(monotonic_us + self._timeout_us)
-        if (
-            self._handovers.may_explain(self._state.rolled_back)
-            and monotonic_us - self._asked_us >= SECOND_US
-        ):
+        awaits_word = self._twin or self._handovers.may_explain(self._state.rolled_back)
+        if awaits_word and monotonic_us - self._asked_us >= SECOND_US:
             self._asked_us = monotonic_us
-            self._stream.link.renew()  # No grant is sent for a watchdog's word.
+            self._stream.link.renew()  # No grant is sent for a watchdog's word, or a twin's.
+
+    def _await_twin(self, grant: Grant, now_us: int) -> None:
+        if not (self._has_met_others or self._stopping) and grant.name_is_shared and self._keeper.was_driven:
+            self._twin = Twin(self._observer.agent, now_us, self._poll_us)
+        self._has_met_others = True
+        if self._twin and (not grant.name_is_shared or self._twin.has_spoken(grant.cache, now_us)):
+            self._twin = None
+            news = self._handovers.inherit(grant.cache or CacheState(0))
+            self._state = self._state._replace(rolled_back=self._state.rolled_back | news)
 
     def _follow_grant(self) -> None:
         name_is_shared = bool((grant := self._stream.link.grant) and grant.name_is_shared)
@@ -421,7 +435,7 @@ class Driver:
         for text in troubles.keys() - self._said.keys():
             log.log(logging.INFO if troubles[text] == "converging" else logging.WARNING, "%s", text)
         self._said = troubles
-        if keeper.inherited and (now := self._stream.now()):
+        if keeper.inherited and not self._twin and (now := self._stream.now()):
             texts = {trouble: text for text, trouble in troubles.items()}
             worst = next((trouble for trouble in get_args(Trouble) if trouble in texts), None)
             detail = (texts[worst] if worst else not_back)[:MAX_DETAIL_CHARACTERS]
@@ -433,6 +447,7 @@ class Driver:
                 undone_us=self._undone_us,
                 instance=digest_of(None if observer.unreadable or not state.last else state.last.instance),
                 overwritten=_overwritten(state)[:MAX_DETAIL_CHARACTERS],
+                rollback_us=self._handovers.span_of(state.rolled_back),
             )
             if _gist(new) != _gist(last) or stored != self._stream.pending:
                 self._stream.cut_wanted.set()

@@ -22,6 +22,8 @@ class Keeper:
         """It has heard what the ledger had."""
         self.is_from_elsewhere = False
         """That was a restore which an agent had left pending in another folder."""
+        self.was_driven = False
+        """The ledger had an agent's word that it might set treatment."""
         self.left_behind = LeftBehind()
         self._state_dir = state_dir
         self._stream = stream
@@ -44,6 +46,7 @@ class Keeper:
         is_anothers = self._found_by not in (0, last.agent)
         is_later = later_us > (-_CLOCK_ERROR_US if is_anothers else _CLOCK_ERROR_US)
         self.is_from_elsewhere = bool(last.agent and stored.with_treatment - state.pending.with_treatment)
+        self.was_driven = bool(last.agent and stored.with_treatment)
         restarted = reading and reading.instance != self._found_on
         # No agent applies what the ledger lacks, so its later word on this server is the whole truth.
         if last.agent and is_later and (restarted or last.instance == digest_of(self._found_on)):

@@ -54,7 +54,8 @@ async def send_notice(
         if state is None:
             state = CacheState(0)
         else:
-            state = replace(state, at_us=now.high_us, rolled_back=last.rolled_back, members=last.members)
+            state = replace(state, at_us=now.high_us, members=last.members)
+            state = replace(state, rolled_back=last.rolled_back, rollback_us=last.rollback_us)
         if undone_us:
             age_us = link_config.clock.monotonic_us() - undone_us
             state = replace(state, undone_us=max(0, now.low_us - age_us - drift_us(age_us)))
