@@ -37,6 +37,7 @@ servers:
 #       object: hpa/fares                # or deployment/NAME, statefulset/NAME or configmap/NAME
 #       namespace: shop                  # by default, the release's
 #       workloads: [deployment/fares]    # those that read the ConfigMap, or what the HPA scales (by default, the Deployment of its name)
+#                                        # An HPA's target of another kind is RESOURCE.GROUP/NAME, such as rollouts.argoproj.io/fares
 #       maxPods: 100                     # of a StatefulSet: a broken pod may be deleted if its number is lower
 agents: {}
 

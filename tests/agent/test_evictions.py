@@ -5,7 +5,7 @@ import pytest
 from switchback.agent.targets import dry_run
 from switchback.agent.targets.rules import Action, Want, Wanted, choose
 from switchback.agent.targets.state import State
-from switchback.agent.targets.valkey.eviction import Memory, loss
+from switchback.agent.targets.valkey.eviction import Memory, cost, loss
 from switchback.agent.targets.valkey.server import DEFAULT_PARAMETERS, Valkey
 from switchback.wire.vouch import CacheQuestion
 from tests.agent.rig import LFU, LRU, Agent, Cache
@@ -33,6 +33,22 @@ MB = 1 << 20
 )
 def test_what_could_be_lost(control, arm, words):
     found = loss(*(Memory(policy, limit * MB, 10 * MB, MB) for policy, limit in (control, arm)))
+    assert words in found and bool(found) == bool(words)
+
+
+@pytest.mark.parametrize(
+    ("control", "arm", "words"),
+    [
+        ((LRU, 64), (LRU, 48), "16,777,216 bytes below control's 67,108,864. Each flip evicts"),
+        ((LRU, 0), (LRU, 6), "below control's 10,485,760"),
+        (("noeviction", 64), ("noeviction", 2), "writes fail"),
+        ((LRU, 64), (LFU, 64), ""),
+        ((LRU, 64), (LRU, 0), ""),
+        ((LRU, 0), (LRU, 11), ""),
+    ],
+)
+def test_what_a_smaller_cache_costs(control, arm, words):
+    found = cost(*(Memory(policy, limit * MB, 10 * MB, MB) for policy, limit in (control, arm)))
     assert words in found and bool(found) == bool(words)
 
 

@@ -23,8 +23,16 @@ rules:
   - {apiGroups: [""], resources: [pods], verbs: [list, watch]}
   {{- range $each := prepend $workloads .object }}
   {{- $changes := or (not $scales) (eq $each $own.object) }}
+  {{- if hasKey $groups (dir $each) }}
   - apiGroups: [{{ get $groups (dir $each) | quote }}]
     resources: [{{ dir $each | replace "hpa" "horizontalpodautoscaler" }}s]
+  {{- else if $scales }}
+  {{- $kind := splitn "." 2 (dir $each) }}
+  - apiGroups: [{{ quote $kind._1 }}]
+    resources: [{{ $kind._0 }}/scale]
+  {{- else }}
+  {{- fail (printf "%s is no deployment or statefulset. Only an hpa's workload may be of another kind." $each) }}
+  {{- end }}
     resourceNames: [{{ base $each | quote }}]
     verbs: [get{{ if $changes }}, patch{{ end }}]
   {{- if and $changes (hasPrefix "statefulset/" $each) }}

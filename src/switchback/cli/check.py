@@ -58,6 +58,9 @@ def check_fleet(experiment: Experiment, client: Client, *, needs_caches: bool) -
         found.problems += [
             f"{each.cache} of {cluster}: {each.problem}" for each in check.caches if each.problem
         ]
+        found.warnings += [
+            f"{each.cache} of {cluster}: {each.warning}" for each in check.caches if each.warning
+        ]
         if needs_caches and not any(each.settings or each.problem for each in check.caches):
             found.problems.append(f"{cluster}: No agent there drives any of this experiment's settings.")
     if empty := checks.keys() - live.keys():

@@ -33,7 +33,7 @@ class Shop:
         plane.call("api/v1/namespaces", {"metadata": {"name": namespace}})
 
     def close(self):
-        for kind in "HorizontalPodAutoscaler", "Deployment", "StatefulSet":
+        for kind in "HorizontalPodAutoscaler", "Deployment", "StatefulSet", "ReplicaSet":
             self.plane.call(self.path(kind, ""), method="DELETE")
 
     def path(self, kind="Deployment", name="fares"):
@@ -96,8 +96,12 @@ class Shop:
             if not each.startswith(("agent", "--state", "--monitor", "--certificate", "--key"))
         ]
 
-    def target(self, ref="deployment/fares", used_by=(), timeout_s=30, **settings):
-        self.install_agent(object=ref, **({"workloads": used_by} if used_by else {}))
+    def target(self, ref="deployment/fares", used_by=(), timeout_s=30, workloads=(), **settings):
+        workloads = workloads or used_by
+        self.install_agent(object=ref, **({"workloads": workloads} if workloads else {}))
+        return self.open(ref, used_by, timeout_s, **settings)
+
+    def open(self, ref="deployment/fares", used_by=(), timeout_s=30, **settings):
         settings = settings or {"pool": "env.POOL"}
         return KubernetesSpec(
             ref, settings, used_by, str(self.kubeconfig), None, self.namespace, timeout_s=timeout_s

@@ -36,7 +36,7 @@ def test_a_sync_from_git_is_named_and_undone_but_a_rollback_by_hand_stands(rig, 
     shop.sync(workload())
     until(lambda: "argocd-controller has reset env.POOL" in status(rig))
     until(lambda: is_confirmed(agent))
-    assert shop.running() == {"16"} and "managedFieldsManagers: [switchback]" in status(rig)
+    assert shop.running() == {"16"} and "ignoreDifferences" in status(rig)
 
     shop.set_pool("8")
     until(lambda: "Somebody put it back on control" in status(rig) and shop.running() == {"8"})

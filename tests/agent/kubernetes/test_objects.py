@@ -6,8 +6,10 @@ import threading
 import pytest
 
 from examples.kubernetes.manifests import autoscaler, workload
-from switchback.agent.targets.kubernetes import api
+from switchback.agent.targets.dry_run import answer
+from switchback.agent.targets.kubernetes import api, ownership
 from switchback.agent.targets.target import TargetError
+from switchback.wire.vouch import CacheQuestion
 from tests.agent.kubernetes.shop import apply, container, serves
 from tests.waiting import strike, until
 
@@ -96,25 +98,54 @@ def test_each_oom_kill_is_a_death(shop):
 
 def test_containers_and_variables_keep_their_order(shop):
     """A variable can refer only to those before it."""
-    container(manifest := workload(replicas=0))["env"].append({"name": "ALSO", "value": "$(POOL)"})
+    container(manifest := workload(replicas=1))["env"].append({"name": "ALSO", "value": "$(POOL)"})
     manifest["spec"]["template"]["spec"]["containers"].append({"name": "beside", "image": "beside:1"})
     shop.deploy(manifest)
     target = shop.target(pool="fares:env.POOL", also="fares:env.ALSO", image="beside:image")
     until(lambda: serves(target, pool=8))
     apply(target, image="beside:2", also="$(POOL)0", pool=16)
-    assert serves(target, image="beside:2", pool=16)
+    until(lambda: serves(target, image="beside:2", pool=16))
     assert [each["name"] for each in container(shop.get()).get("env", ())] == ["POOL", "ALSO"]
 
 
-def test_control_leaves_the_field_to_its_owner(shop):
+def test_the_next_agent_hands_back_what_a_write_took_and_its_control_is_no_sync(shop, monkeypatch):
     shop.deploy()
-    target = shop.target()
+    target, before = shop.target(), ownership.owners(shop.get())
+    with monkeypatch.context() as dying:
+        dying.setattr(target.api, "_hand_back", lambda _, whole: whole)
+        apply(target, "e/0", pool=16)
+    assert ownership.owners(shop.get()) != before
+    apply(shop.open(), is_control=True, pool=8)
+    assert ownership.owners(shop.get()) == before and not target.read().synced
+
+
+@pytest.mark.parametrize(
+    ("name", "labels"),
+    [("fares-primary", {"app": "fares-primary"}), ("a", {"app": "fares", "rollouts-pod-template-hash": "1"})],
+    ids=["Flagger", "Argo Rollouts"],
+)
+def test_nothing_serves_beside_a_canary_controller_s_copy_though_it_has_pods_of_its_own(shop, name, labels):
+    shop.deploy()
+    target, copy = shop.target(), workload(replicas=1) | {"metadata": {"name": name}}
     until(lambda: serves(target, pool=8))
-    apply(target, "e/0", pool=16)
-    apply(target, "e/1", is_control=True, pool=8)
-    container(shipped := workload())["env"][0]["value"] = "16"
-    shop.sync(shipped, force="false")
-    until(lambda: serves(target, pool=16))
+    copy["spec"]["selector"]["matchLabels"] = copy["spec"]["template"]["metadata"]["labels"] = labels
+    shop.sync(copy)
+    until(lambda: "serves in place of deployment/fares" in target.read().waits_for)
+    assert (
+        "Nothing would serve" in answer(target, CacheQuestion("q", {"pool": 8}, {}), target.read(), 0).problem
+    )
+    shop.plane.call(shop.path(name=name), method="DELETE")
+    until(lambda: serves(target, pool=8))
+
+
+def test_an_autoscaler_of_another_kind_reports_its_pods_deaths(shop):
+    shop.deploy(workload("ReplicaSet"))
+    (manifest := autoscaler(40))["spec"]["scaleTargetRef"]["kind"] = "ReplicaSet"
+    shop.sync(manifest)
+    target = shop.target("hpa/fares", workloads=["replicasets.apps/fares"], most="maxReplicas")
+    until(lambda: serves(target, most=12))
+    (victim := shop.kubelet.ready(shop.namespace)[0]).process.kill()
+    assert until(lambda: target.read().deaths) == (victim.pod["metadata"]["name"],)
 
 
 def test_an_autoscalers_targets_and_bounds(shop):
@@ -231,7 +262,9 @@ def test_a_variable_that_is_given_twice_reads_as_what_the_process_gets(shop):
     target = shop.target()
     until(lambda: serves(target) and not target.read().converging)
     assert shop.running() == {target.read().values["pool"]} == {"99"}
-    assert "duplicate entries" in target.refusal({"pool": 16})
+    apply(target, pool=16)
+    until(lambda: serves(target, pool=16))
+    assert shop.running() == {"16"}
 
 
 def test_a_dry_run_says_what_would_fail_and_changes_nothing(shop):
@@ -314,6 +347,6 @@ def test_a_silent_api_server_holds_up_neither_a_reading_nor_a_watch(shop, monkey
         with pytest.raises(TargetError, match="longer than"):
             target.read()
         with pytest.raises(api.FAILURES):
-            next(target.api.watch_pods({}, "1"))
+            next(target.api.watch_pods("app", "1"))
     finally:
         shop.plane.api_server.send_signal(signal.SIGCONT)

@@ -1,20 +1,23 @@
-"""Deaths, from the statuses that a kubelet reports."""
+"""What pods show: deaths, from the statuses that a kubelet reports, and the keys that they are given."""
 
 import pytest
 
 from switchback.agent.targets.kubernetes.names import Ref
 from switchback.agent.targets.kubernetes.pods import Pods, pod_of
+from switchback.agent.targets.kubernetes.readers import reads
 
 OOM, ERROR = ({"terminated": {"exitCode": 137, "reason": reason}} for reason in ("OOMKilled", "Error"))
 RUNNING, WAITING, DONE = {"running": {}}, {"waiting": {}}, {"terminated": {"exitCode": 0}}
+BY_KUBELET = [{"type": "DisruptionTarget", "status": "True", "reason": "TerminationByKubelet"}]
+EVICTED, SHUT_DOWN = ({"conditions": BY_KUBELET, "reason": reason} for reason in ("Evicted", "Terminated"))
 
 
-def pod(state, restarts=0, last=None, deleted=False):
+def pod(state, restarts=0, last=None, deleted=False, **more):
     owner = {"kind": "StatefulSet", "name": "fares", "controller": True}
     metadata = {"uid": "1", "name": "fares-0", "creationTimestamp": "", "ownerReferences": [owner]}
     metadata |= {"deletionTimestamp": "2027-01-01T00:00:00Z"} if deleted else {}
     status = {"containerStatuses": [{"state": state, "restartCount": restarts, "lastState": last or {}}]}
-    return pod_of({"metadata": metadata, "spec": {"containers": []}, "status": status})
+    return pod_of({"metadata": metadata, "spec": {"containers": []}, "status": status | more})
 
 
 @pytest.mark.parametrize(
@@ -26,6 +29,12 @@ def pod(state, restarts=0, last=None, deleted=False):
         (0, [pod(WAITING), pod(RUNNING), pod(DONE)]),
         (0, [pod(RUNNING), pod(ERROR, deleted=True)]),
         (1, [pod(RUNNING), pod(OOM, deleted=True)]),
+        (
+            1,
+            [pod(RUNNING), pod(RUNNING, **EVICTED), pod(DONE, **EVICTED), pod(DONE, deleted=True, **EVICTED)],
+        ),
+        (1, [pod(RUNNING), pod(ERROR, **EVICTED)]),
+        (0, [pod(RUNNING), pod(ERROR, **SHUT_DOWN)]),
     ],
     ids=[
         "each step",
@@ -34,11 +43,39 @@ def pod(state, restarts=0, last=None, deleted=False):
         "a job done",
         "told to stop",
         "out of memory at its end",
+        "evicted, and exits with 0",
+        "evicted, and killed",
+        "its node shuts down",
     ],
 )
 def test_each_death_counts_once(deaths, seen):
-    pods, died = Pods(None, Ref("statefulset", "fares"), {}), []
+    pods, died = Pods(None, Ref("statefulset", "fares"), ""), []
     for each in seen:
         pods._see([each], gone=())
         died += pods.take_deaths()
     assert died == ["fares-0"] * deaths
+
+
+OURS, MOUNT = {"name": "fares"}, {"volumeMounts": [{"name": "v"}]}
+ALL_KEYS = {"envFrom": [{"configMapRef": OURS}]}
+
+
+@pytest.mark.parametrize(
+    ("container", "volume", "is_read"),
+    [
+        ({"env": [{"name": "A", "valueFrom": {"configMapKeyRef": OURS | {"key": "POOL"}}}]}, {}, True),
+        ({"env": [{"name": "A", "valueFrom": {"configMapKeyRef": OURS | {"key": "other"}}}]}, {}, False),
+        (ALL_KEYS, {}, True),
+        (ALL_KEYS | {"env": [{"name": "POOL", "value": "8"}]}, {}, False),
+        ({"envFrom": [{"configMapRef": {"name": "fares-7k2"}}]}, {}, False),
+        (MOUNT, {"configMap": OURS}, True),
+        ({}, {"configMap": OURS}, False),
+        (MOUNT, {"configMap": OURS | {"items": [{"key": "other"}]}}, False),
+        (MOUNT, {"projected": {"sources": [{"configMap": OURS | {"items": [{"key": "POOL"}]}}]}}, True),
+    ],
+)
+def test_each_way_to_read_a_key(container, volume, is_read):
+    for kind in "containers", "initContainers":
+        spec = {"containers": [], kind: [container], "volumes": [{"name": "v", **volume}]}
+        made = pod_of({"metadata": {"uid": "", "name": "", "creationTimestamp": ""}, "spec": spec})
+        assert reads({"spec": spec}, "fares", "POOL") == reads(made.made_from, "fares", "POOL") == is_read

@@ -8,12 +8,14 @@ def answer(
     target: Target, question: CacheQuestion, observed: Reading | TargetError, converges_us: int
 ) -> CacheAnswer:
     control = among(target.settings, question.control)
-    problem, refusal = "", None
+    problem, warning, refusal = "", "", None
     if control:
         try:
             if isinstance(observed, TargetError):
                 raise observed
-            if found := observed.differences(control):
+            if observed.unserved:
+                problem = f"Nothing would serve its settings: {observed.waits_for}."
+            elif found := observed.differences(control):
                 problem = f"It is not on control: {found}."
             for name, settings in (question.candidates or {"treatment": question.treatment}).items():
                 values = among(target.settings, settings)
@@ -21,9 +23,10 @@ def answer(
                     problem = f"The agent would not apply {name}: {loss}. {ALLOW_EVICTION}"
                 if values and not problem and (refusal := target.refusal(values)):
                     problem = f"It would refuse {name}: {refusal}"
+                if not (problem or warning) and (cost := observed.costs(control, values)):
+                    warning = f"Under {name}, {cost}."
         except TargetError as error:
             problem = f"It cannot be read: {error}"
     converges_us += observed.lag_us if isinstance(observed, Reading) else 0
-    return CacheAnswer(
-        question.id, tuple(control), problem[:MAX_DETAIL_CHARACTERS], refusal == "", converges_us
-    )
+    problem, warning = problem[:MAX_DETAIL_CHARACTERS], warning[:MAX_DETAIL_CHARACTERS]
+    return CacheAnswer(question.id, tuple(control), problem, refusal == "", converges_us, warning)

@@ -16,6 +16,7 @@
    that doubles while the tool keeps at it.
 8. A slow target is written at each of the schedule's restarts, flip or not, so both arms get the same ones.
 9. An arm that could delete what control keeps is never applied, unless the experiment's file allows that.
+10. While no process serves the target, no change arrives, and none is stuck. Its time starts once one does.
 """
 
 from collections.abc import Iterator
@@ -146,7 +147,9 @@ def choose(state: State, wanted: Wanted, observed: Observed, now_us: int, conver
     state = state._replace(pending=state.pending.with_unsettled(state.settings_in(*UNSETTLED)))
     troubles += _backoff_troubles(state, wanted)
     not_back, is_converging = _why_not_back(state, reading), state.settings_in(Phase.CONVERGING)
-    if reading and (reading.converging or reading.unknown & state.writes.keys() or is_converging):
+    if reading and reading.unserved:
+        troubles.append((f"Neither arm is confirmed, since {reading.waits_for}.", "unconfirmed"))
+    elif reading and (reading.converging or reading.unknown & state.writes.keys() or is_converging):
         troubles.append((not_back or "Its cluster is excluded until the change is serving.", "converging"))
     step = Step(state, Action.WAIT, tuple(troubles), not_back, stuck)
     if change := next((each for each in changes if not _backs_off(state, each, now_us)), None):
@@ -293,6 +296,10 @@ def _after_no_reading(state: State, now_us: int) -> State:
 def _after_deadlines(
     state: State, wanted: Wanted, observed: Reading | TargetError, now_us: int, converges_us: int
 ) -> tuple[State, bool]:
+    if isinstance(observed, Reading) and observed.unserved:
+        waiting = among(state.settings_in(Phase.CONVERGING), state.writes)
+        later = {name: write._replace(until_us=now_us + converges_us) for name, write in waiting.items()}
+        return state._replace(writes=state.writes | later), False
     stuck = False
     for name in sorted(state.settings_in(Phase.CONVERGING)):
         if (write := state.writes[name]).phase is not Phase.CONVERGING or now_us < write.until_us:

@@ -1,6 +1,10 @@
 """What the agent needs of a target. An adapter says what is serving, and sets what it is given.
 
-It decides nothing: `rules.choose` does. Its calls block, for at most its timeout, and come one at a time.
+A setting is serving only while real processes serve it. `Reading.holds` alone says so, for every kind: to the
+vouches, to `halt` and to `create --check`. tests/contracts/targets holds each kind to that.
+
+An adapter decides nothing: `rules.choose` does. Its calls block, for at most its timeout, and come one
+at a time.
 """
 
 import operator
@@ -66,6 +70,8 @@ class Reading(NamedTuple):
     """Whether a value as the target spells it is one as an experiment's file does."""
     waits_for: str = ""
     """What keeps it converging."""
+    unserved: bool = False
+    """No process serves its settings, whatever they are. It is converging, but no arm is to blame."""
     asked: Settings = {}  # noqa: RUF012
     """What it is converging to, or has. It shows a change as soon as `apply` has returned."""
     synced: dict[str, str] = {}  # noqa: RUF012
@@ -76,6 +82,11 @@ class Reading(NamedTuple):
     """How long it says that it goes on acting as before, once a change is serving."""
     destroys: Callable[[Settings, Settings], str] = lambda control, values: ""
     """What the values could delete for good, though control would keep it. Empty if nothing, or unknown."""
+    costs: Callable[[Settings, Settings], str] = lambda control, values: ""
+    """What else each flip to them would cost. It bars nothing."""
+
+    def unless_unserved(self, why: str) -> "Reading":
+        return self._replace(converging=True, unserved=True, waits_for=why) if why else self
 
     def holds(self, values: Settings) -> bool:
         return all(not self.converging and self.means(self.values[name], v) for name, v in values.items())

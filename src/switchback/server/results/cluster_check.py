@@ -70,7 +70,12 @@ def _findings(shard: OwnedShard, question: CacheQuestion) -> list[CacheFinding]:
         if answer and answer.question == question.id:
             found.append(
                 CacheFinding(
-                    name, answer.settings, answer.problem, answer.tried_treatment, answer.converges_us
+                    name,
+                    answer.settings,
+                    answer.problem,
+                    answer.tried_treatment,
+                    answer.converges_us,
+                    answer.warning,
                 )
             )
         elif cache.retired_us is None:

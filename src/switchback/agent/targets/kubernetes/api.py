@@ -3,8 +3,9 @@
 import logging
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future
+from contextlib import contextmanager
 from http import HTTPStatus
 from typing import Any, TypeVar
 
@@ -12,12 +13,14 @@ import httpx2
 import msgspec
 import yaml
 from lightkube import ApiError, Client, ConfigError, KubeConfig, operators
+from lightkube.core.selector import build_selector
 from lightkube.generic_resource import create_namespaced_resource
 from lightkube.types import PatchType
 
-from switchback.agent.targets.kubernetes import names
+from switchback.agent.targets.kubernetes import names, ownership
 from switchback.agent.targets.kubernetes.names import Ref
-from switchback.agent.targets.kubernetes.paths import MANAGER, Json, Path, intent, own_entry
+from switchback.agent.targets.kubernetes.ownership import MANAGER
+from switchback.agent.targets.kubernetes.paths import Json, Path, with_values
 from switchback.agent.targets.target import TargetError
 from switchback.errors import InputError
 
@@ -75,6 +78,7 @@ class Api:
         self.namespace: str = self._client.namespace
         self._timeout_s = timeout_s
         self._call = threading.local()
+        self._plurals: dict[tuple[str, str], str] = {}
 
     def in_time(self, work: Callable[[], T]) -> T:
         """One timeout for all the requests that `work` makes. It begins none after that."""
@@ -108,53 +112,87 @@ class Api:
         self.left_s()
         return dict(self._client.get(_RESOURCES[ref.kind], ref.name))
 
-    def apply(self, ref: Ref, values: Callable[[Json], Mapping[Path, Any]], *, dry_run: bool = False) -> Json:
-        """`values` is given the object as it stands, and again if somebody else changes that first."""
-        while True:
-            whole = self.get(ref)
-            try:
-                return self._patch(ref, intent(whole, values(whole)), PatchType.APPLY, dry_run)
-            except ApiError as error:
-                if error.status.code != HTTPStatus.CONFLICT:
-                    raise
+    def get_scale(self, scaled: Json) -> Json:
+        """Of an autoscaler's target, of any kind. It has the replicas, and the selector of their pods."""
+        version, kind = scaled.get("apiVersion", "v1"), scaled["kind"]
+        root = f"apis/{version}" if "/" in version else f"api/{version}"
+        if (version, kind) not in self._plurals:
+            listed = self._get_path(root)["resources"]
+            plurals = [each["name"] for each in listed if each["kind"] == kind and "/" not in each["name"]]
+            if not plurals:
+                raise TargetError(f"it scales a {kind}, and {version} has no such kind")
+            self._plurals[version, kind] = plurals[0]
+        plural = self._plurals[version, kind]
+        return self._get_path(f"{root}/namespaces/{self.namespace}/{plural}/{scaled['name']}/scale")
 
-    def release(self, ref: Ref, whole: Json) -> None:
-        """Leave the values, and stop managing them. Otherwise their owner's next change would conflict."""
-        if (index := own_entry(whole)) is None:
-            return
-        entries = "/metadata/managedFields"
-        steps: list[Json] = [{"op": "test", "path": f"{entries}/{index}/manager", "value": MANAGER}]
-        if len(whole["metadata"]["managedFields"]) > 1:
-            steps.append({"op": "remove", "path": f"{entries}/{index}"})
-        else:  # An empty list would be ignored.
-            steps.append({"op": "replace", "path": entries, "value": [{}]})
-        self._patch(ref, steps, PatchType.JSON)
-
-    def _patch(self, ref: Ref, body: Json | list[Json], kind: PatchType, dry_run: bool = False) -> Json:
+    def _get_path(self, path: str) -> Json:
+        """The client has no call for discovery."""
         self.left_s()
+        if (response := self._client._client._client.get(path)).is_error:
+            raise ApiError(request=response.request, response=response)
+        return msgspec.json.decode(response.content, type=Json)
+
+    def write(self, ref: Ref, values: Callable[[Json], Mapping[Path, Any]], *, dry_run: bool = False) -> Json:
+        """`values` is given the object as it stands, and again if somebody else changes that first.
+
+        Its fields keep their managers. A dry run first shows which of them the write would take.
+        """
+        tried_on, loan = None, ownership.Loan()
+        while True:
+            whole = self.get(ref) if dry_run else self._hand_back(ref, self.get(ref))
+            changed = with_values(whole, wanted := values(whole))
+            if changed == whole and not dry_run:
+                return whole
+            with _unless_changed():
+                if tried_on != (wanted, owners := ownership.owners(whole)):
+                    tried = self._patch(ref, whole, changed, dry_run=True)
+                    if dry_run:
+                        return tried
+                    tried_on, loan = (wanted, owners), ownership.taken(whole, tried)
+                return self._hand_back(ref, self._patch(ref, whole, ownership.borrowing(changed, loan)))
+
+    def _hand_back(self, ref: Ref, whole: Json) -> Json:
+        while returned := ownership.handed_back(whole):
+            with _unless_changed():
+                return self._patch(ref, whole, returned)
+            whole = self.get(ref)
+        return whole
+
+    def _patch(self, ref: Ref, whole: Json, changed: Json, *, dry_run: bool = False) -> Json:
+        """The metadata has the version that was read. So it cannot land late, or undo another's write."""
+        self.left_s()
+        parts = (key for key, part in changed.items() if key == "metadata" or part != whole.get(key))
+        steps = [{"op": "add", "path": f"/{key}", "value": changed[key]} for key in parts]
         resource = _RESOURCES[ref.kind]
-        return dict(
-            self._client.patch(resource, ref.name, body, patch_type=kind, force=True, dry_run=dry_run)
-        )
+        return dict(self._client.patch(resource, ref.name, steps, patch_type=PatchType.JSON, dry_run=dry_run))
 
     def delete_pod(self, name: str) -> None:
         self.left_s()
         self._client.delete(_POD, name)
 
-    def list_pods(self, selector: Json, keep: Callable[[Json], T]) -> tuple[list[T], str]:
+    def list_pods(self, selector: str, keep: Callable[[Json], T]) -> tuple[list[T], str]:
         """What is kept of each, and the version from which to watch them."""
-        pages = self._client.list(_POD, labels=_labels(selector), chunk_size=PAGE_PODS)
+        pages = self._client.list(_POD, labels={selector: None}, chunk_size=PAGE_PODS)
         return [keep(each) for each in pages], pages.resourceVersion
 
-    def watch_pods(self, selector: Json, version: str) -> Iterator[tuple[str, Json]]:
+    def watch_pods(self, selector: str, version: str) -> Iterator[tuple[str, Json]]:
         """It raises once it cannot go on from where it was, as when that version has expired."""
         return self._client.watch(
-            _POD, labels=_labels(selector), resource_version=version, server_timeout=WATCH_S
+            _POD, labels={selector: None}, resource_version=version, server_timeout=WATCH_S
         )
 
 
-def _labels(selector: Json) -> dict[str, Any]:
-    """Of several demands on one key it keeps one, so it may select too many."""
-    demands = selector.get("matchExpressions", ())
-    labels: Json = {each["key"]: _OPERATORS[each["operator"]](each.get("values")) for each in demands}
-    return {**labels, **selector.get("matchLabels", {})}
+@contextmanager
+def _unless_changed() -> Iterator[None]:
+    """It leaves the block if somebody else has changed the object since it was read."""
+    try:
+        yield
+    except ApiError as error:
+        if error.status.code != HTTPStatus.CONFLICT:
+            raise
+
+
+def selector_of(labels: Mapping[str, list[str]], demands: Iterable[Json]) -> str:
+    """As a query has it. Each label may have any of its values."""
+    others = ((each["key"], _OPERATORS[each["operator"]](each.get("values"))) for each in demands)
+    return build_selector([*labels.items(), *others])

@@ -4,11 +4,12 @@ The first puts control back only because Git says so. The second means it. Whoev
 first is taken for the second, so that treatment stays off.
 """
 
-from switchback.agent.targets.kubernetes.paths import MANAGER, Json
+from switchback.agent.targets.kubernetes.ownership import MANAGER
+from switchback.agent.targets.kubernetes.paths import Json
 
 _ADVICE = {
     "argocd-controller": (
-        f"In Argo CD's Application, give it ignoreDifferences with managedFieldsManagers: [{MANAGER}], "
+        "In Argo CD's Application, list the field under ignoreDifferences, in jqPathExpressions, "
         "and set the sync option RespectIgnoreDifferences=true."
     ),
     "kustomize-controller": (
@@ -16,10 +17,10 @@ _ADVICE = {
         "kustomize.toolkit.fluxcd.io/reconcile=disabled until the end."
     ),
     "helm-controller": "In Flux's HelmRelease, list the field's path under spec.driftDetection.ignore.",
-    "helm": "Leave the release alone until the end, or have its chart keep the live value with `lookup`.",
-    "kubectl-client-side-apply": "Leave the object out of `kubectl apply` until the end.",
+    "helm": "So does each upgrade, unless the chart keeps the live value with `lookup`.",
+    "kubectl-client-side-apply": "So does each `kubectl apply` of the object.",
 }
-_FOR_OTHERS = "Have it apply without --force-conflicts, or leave the object out until the end."
+_FOR_OTHERS = "So does each apply of a manifest that has the field."
 
 
 def explain(field: str, managers: list[Json]) -> str:

@@ -111,14 +111,23 @@ def autoscaler_field(text: str, autoscaler: Json) -> Field:
         return Field(("spec", text), "integer")
     named = []
     for index, metric in enumerate(autoscaler["spec"].get("metrics", ())):
-        source = metric[key := metric["type"][0].lower() + metric["type"][1:]]
-        target = _TARGET_KEYS[source["target"]["type"]]
+        target = _TARGET_KEYS[metric[key := _source_key(metric)]["target"]["type"]]
         path = "spec", "metrics", index, key, "target", target
-        name = source.get("name") or source["metric"]["name"]
-        name = f"{source['container']}:{name}" if "container" in source else name
-        named.append(
-            (f"target.{name}", Field(path, "integer" if target == "averageUtilization" else "quantity"))
-        )
+        form: Literal["integer", "quantity"] = "integer" if target == "averageUtilization" else "quantity"
+        named.append((target_name(metric), Field(path, form)))
     if len(found := [field for name, field in named if name == text]) != 1:
         raise TargetError(f"{text} must be just one of its targets: {', '.join(name for name, _ in named)}")
     return found[0]
+
+
+def target_name(metric: Json) -> str:
+    """Of an autoscaler's spec or status. One that could not be read has no type, and so no name."""
+    if not metric.get("type"):
+        return ""
+    source = metric[_source_key(metric)]
+    name = source.get("name") or source["metric"]["name"]
+    return f"target.{source['container']}:{name}" if "container" in source else f"target.{name}"
+
+
+def _source_key(metric: Json) -> str:
+    return str(metric["type"][0].lower() + metric["type"][1:])

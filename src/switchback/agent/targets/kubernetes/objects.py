@@ -1,4 +1,7 @@
-"""A target for each kind of object. A spec says what is asked for, and pods or a status what is serving."""
+"""A target for each kind of object. A spec says what is asked for, and pods or a status what is serving.
+
+Each kind names the workloads whose pods would serve its settings, and `KubernetesObject._read` judges them.
+"""
 
 import hashlib
 import re
@@ -11,9 +14,20 @@ from functools import partial
 from switchback.agent.targets.kubernetes import deploy_tools, names
 from switchback.agent.targets.kubernetes.api import Api
 from switchback.agent.targets.kubernetes.names import UNSET, Field, Ref
-from switchback.agent.targets.kubernetes.paths import MANAGER, Json, Path, find, managers
+from switchback.agent.targets.kubernetes.ownership import managers
+from switchback.agent.targets.kubernetes.paths import Json, Path, find
 from switchback.agent.targets.kubernetes.pods import Pod
-from switchback.agent.targets.kubernetes.workload import Values, Workload, has, why_not_rolling
+from switchback.agent.targets.kubernetes.readers import reads
+from switchback.agent.targets.kubernetes.workload import (
+    Followed,
+    Scaled,
+    Seen,
+    Values,
+    Workload,
+    has,
+    why_not_rolling,
+    why_unserved,
+)
 from switchback.agent.targets.target import Change, Reading, TargetError
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
@@ -29,12 +43,23 @@ class KubernetesObject(ABC):
     def __init__(self, api: Api, ref: Ref, settings: dict[str, str], workloads: Sequence[Ref]) -> None:
         self.api, self.ref, self.settings = api, ref, settings
         self._workloads = [Workload(api, each) for each in workloads]
+        self._followed: Sequence[Followed] = self._workloads
+        self._marked: set[str] = set()
+        """The settings that have had an agent's treatment since this one last wrote control."""
 
     @abstractmethod
     def _field(self, text: str, whole: Json) -> Field: ...
 
     @abstractmethod
-    def _waits_for(self, whole: Json, asked: Settings) -> str:
+    def _look(self, whole: Json) -> list[Seen]:
+        """At the workloads whose pods would serve it."""
+
+    def _why_unused(self, whole: Json, seen: list[Seen]) -> str:
+        """Why a setting acts on nothing, though those have pods. Empty if each does."""
+        return ""
+
+    @abstractmethod
+    def _waits_for(self, whole: Json, asked: Settings, seen: list[Seen]) -> str:
         """Why what is asked for is not serving. Empty if it is."""
 
     @abstractmethod
@@ -45,10 +70,12 @@ class KubernetesObject(ABC):
 
     def read(self, interrupted: threading.Event | None = None) -> Reading:
         reading = self.api.in_time(self._read)
-        return reading._replace(deaths=tuple(pod for each in self._workloads for pod in each.take_deaths()))
+        return reading._replace(deaths=tuple(pod for each in self._followed for pod in each.take_deaths()))
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
+        self._marked -= change.values.keys()
         self.api.in_time(lambda: self._write(change, dry_run=False))
+        self._marked |= set() if change.is_control else change.values.keys()
 
     def refusal(self, values: Settings) -> str | None:
         def try_them() -> str:
@@ -67,7 +94,15 @@ class KubernetesObject(ABC):
         fields = {name: self._field(text, whole) for name, text in self.settings.items()}
         asked = {name: field.read(whole) for name, field in fields.items()}
         writers = {name: managers(whole, field.path) for name, field in fields.items()}
-        waits_for = self._waits_for(whole, asked)
+        seen = self._look(whole)
+        waits_for = self._waits_for(whole, asked, seen)
+        unserved = why_unserved(seen) or self._why_unused(whole, seen)
+        self._marked |= (marked := {name for name in fields if find(whole, self._mark(name))})
+        # A deploy tool leaves the mark in place, so without it the control is another agent's.
+        by_tools = {
+            n: deploy_tools.explain(self.settings[n], writers[n])
+            for n in fields.keys() - (self._marked - marked)
+        }
         return Reading(
             values=asked,
             converging=bool(waits_for),
@@ -78,13 +113,18 @@ class KubernetesObject(ABC):
             means=names.means,
             waits_for=waits_for,
             asked=asked,
-            synced={
-                n: text for n, its in writers.items() if (text := deploy_tools.explain(self.settings[n], its))
-            },
+            synced={name: text for name, text in by_tools.items() if text},
             lag_us=self._lag_us(whole),
-        )
+        ).unless_unserved(unserved)
 
-    def _set(self, change: Change, dry_run: bool) -> Json:
+    def _mark(self, name: str) -> Path:
+        """An annotation that the object has from an agent's treatment until an agent's control."""
+        return "metadata", "annotations", f"switchback/treatment-{_digest(self.settings[name])}"
+
+    def _marks(self, change: Change) -> dict[Path, object]:
+        return {self._mark(n): None if change.is_control else self.settings[n] for n in change.values}
+
+    def _set(self, change: Change, dry_run: bool) -> None:
         """A field that is gone keeps no other from control."""
 
         def paths(whole: Json) -> dict[Path, object]:
@@ -97,9 +137,9 @@ class KubernetesObject(ABC):
                     failures.append(error)
             if failures and not (found and change.is_control):
                 raise failures[0]
-            return found
+            return found | self._marks(change)
 
-        return self.api.apply(self.ref, paths, dry_run=dry_run)
+        self.api.write(self.ref, paths, dry_run=dry_run)
 
 
 class Template(KubernetesObject):
@@ -124,25 +164,56 @@ class Template(KubernetesObject):
         given = ((self.settings[name], value) for name, value in values.items() if value is not UNSET)
         return {self._container_field(text, template): value for text, value in given}
 
-    def _waits_for(self, whole: Json, asked: Settings) -> str:
+    def _look(self, whole: Json) -> list[Seen]:
+        return [self._workloads[0].look(whole)]
+
+    def _waits_for(self, whole: Json, asked: Settings, seen: list[Seen]) -> str:
         values = self._of_pod(asked, whole["spec"]["template"])
-        return self._workloads[0].waits_for(whole, asked, lambda pod: has(pod.made_from, values))
+        return self._workloads[0].waits_for(seen[0], asked, lambda pod: has(pod.made_from, values))
 
     def _write(self, change: Change, dry_run: bool) -> None:
         self._workloads[0].roll(
-            change, lambda template: self._of_pod(change.values, template), dry_run=dry_run
+            change,
+            lambda template: self._of_pod(change.values, template),
+            self._marks(change),
+            dry_run=dry_run,
         )
 
 
 class Autoscaler(KubernetesObject):
     restarts = False
+    _scaled: tuple[Json, Workload | Scaled] | None = None
 
     def _field(self, text: str, whole: Json) -> Field:
         return names.autoscaler_field(text, whole)
 
-    def _waits_for(self, whole: Json, asked: Settings) -> str:
+    def _look(self, whole: Json) -> list[Seen]:
+        target = whole["spec"]["scaleTargetRef"]
+        ref = Ref(target["kind"].lower(), target["name"])
+        is_workload = ref.kind in names.WORKLOADS and target.get("apiVersion") == "apps/v1"
+        if not (self._scaled and self._scaled[0] == target):
+            self._scaled = target, (Workload if is_workload else Scaled)(self.api, ref)
+        self._followed = [scaled := self._scaled[1]]
+        return [scaled.look() if isinstance(scaled, Workload) else scaled.look(target)]
+
+    def _why_unused(self, whole: Json, seen: list[Seen]) -> str:
+        """It calls itself active for as long as its other metrics ask for no fewer replicas."""
+        status = whole.get("status", {})
+        read = set(map(names.target_name, status.get("currentMetrics") or ()))
+        if unread := [
+            text for text in self.settings.values() if text.startswith("target.") and text not in read
+        ]:
+            failed = (
+                each
+                for each in status.get("conditions", ())
+                if each["type"] == "ScalingActive" and each["status"] == "False"
+            )
+            why = "".join(f", with {each.get('reason')}" for each in failed)
+            return f"{self.ref} cannot read the metric of {unread[0]}{why}"
+        return ""
+
+    def _waits_for(self, whole: Json, asked: Settings, seen: list[Seen]) -> str:
         spec, status = whole["spec"], whole.get("status", {})
-        self._follow_pods(Ref(spec["scaleTargetRef"]["kind"].lower(), spec["scaleTargetRef"]["name"]))
         conditions = {each["type"]: each for each in status.get("conditions", ())}
         generation = whole["metadata"].get("generation", 0)
         if not conditions or status.get("observedGeneration", generation) < generation:
@@ -155,13 +226,6 @@ class Autoscaler(KubernetesObject):
             return f"it has {replicas} replicas, which is outside its bounds"
         return ""
 
-    def _follow_pods(self, scaled: Ref) -> None:
-        """For their deaths."""
-        if [each.ref for each in self._workloads] != [scaled]:
-            self._workloads = [Workload(self.api, scaled)] if scaled.kind in names.WORKLOADS else []
-        for each in self._workloads:
-            each.pods(self.api.get(scaled))
-
     def _lag_us(self, whole: Json) -> int:
         """For so long it goes by what it would have done under the other arm."""
         windows_s = (
@@ -171,9 +235,7 @@ class Autoscaler(KubernetesObject):
         return int(max(windows_s)) * SECOND_US
 
     def _write(self, change: Change, dry_run: bool) -> None:
-        whole = self._set(change, dry_run)
-        if change.is_control:
-            self.api.release(self.ref, whole)
+        self._set(change, dry_run)
 
 
 class ConfigMap(KubernetesObject):
@@ -201,25 +263,47 @@ class ConfigMap(KubernetesObject):
             for name, value in values.items()
         }
 
-    def _waits_for(self, whole: Json, asked: Settings) -> str:
+    def _unread_by(self, made_from: Json) -> list[str]:
+        keys = (text.removeprefix("data.") for text in self.settings.values())
+        return [key for key in keys if not reads(made_from, self.ref.name, key)]
+
+    def _look(self, whole: Json) -> list[Seen]:
+        return [each.look() for each in self._workloads]
+
+    def _why_unused(self, whole: Json, seen: list[Seen]) -> str:
+        """Each workload needs one of the keys, and each key a workload that has replicas."""
+        unread = [set(self._unread_by(each.whole["spec"]["template"])) for each in seen]
+        for each, keys in zip(seen, unread, strict=True):
+            if len(keys) == len(self.settings):
+                return f"{each.ref} has no variable or mounted file from the key {min(keys)} of {self.ref}"
+        if keys := set.intersection(
+            *(keys for each, keys in zip(seen, unread, strict=True) if each.replicas)
+        ):
+            return f"no pod has a variable or a mounted file from the key {min(keys)} of {self.ref}"
+        return ""
+
+    def _waits_for(self, whole: Json, asked: Settings, seen: list[Seen]) -> str:
         digests = self._digests(asked)
+        is_treated = any(find(whole, self._mark(name)) for name in asked)
         writers = [managers(whole, self._field(self.settings[name], whole).path) for name in asked]
 
         def has_key(pod: Pod, field: Field, its: list[Json]) -> bool:
             if (found := field.read(pod.made_from)) is UNSET:  # It is from before any experiment.
-                return all(each.get("manager") != MANAGER for each in its)
+                return not is_treated
             return found == digests[field] or (
                 bool(its) and all(each.get("time", "~") < pod.created for each in its)
             )
 
         def is_current(template: Json, pod: Pod) -> bool:
-            return self._edition.read(pod.made_from) == self._edition.read(template) and all(
-                has_key(pod, *each) for each in zip(digests, writers, strict=True)
+            return (
+                self._edition.read(pod.made_from) == self._edition.read(template)
+                and self._unread_by(pod.made_from) == self._unread_by(template)
+                and all(has_key(pod, *each) for each in zip(digests, writers, strict=True))
             )
 
         waits = []
-        for workload in self._workloads:
-            template = (its := self.api.get(workload.ref))["spec"]["template"]
+        for workload, its in zip(self._workloads, seen, strict=True):
+            template = its.whole["spec"]["template"]
             self._outdated |= any(field.read(template) not in (UNSET, digests[field]) for field in digests)
             waits.append(workload.waits_for(its, asked, partial(is_current, template)))
         return next(filter(None, waits), "")
@@ -233,12 +317,10 @@ class ConfigMap(KubernetesObject):
             stands = has(template, digests) and not self._outdated
             return {**digests, self._edition: self._edition.read(template) if stands else new}
 
-        whole = self._set(change, dry_run)
+        self._set(change, dry_run)
         for workload in self._workloads:
-            workload.roll(change, annotations, dry_run=dry_run)
+            workload.roll(change, annotations, {}, dry_run=dry_run)
         self._outdated &= dry_run
-        if change.is_control:
-            self.api.release(self.ref, whole)
 
 
 def _digest(text: str) -> str:

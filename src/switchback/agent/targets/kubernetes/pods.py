@@ -1,11 +1,14 @@
 """A workload's pods, kept current by a watch, and the deaths of their containers.
 
+A crash, an OOM kill and an eviction by the kubelet are deaths, whatever the exit code. A pod that is deleted,
+or whose node shuts down, was told to stop.
+
 A watch that ends for any reason is replaced by a new list at the next reading. Deaths are the growth of
 counts in each pod's status, so those of that gap are found late, and none twice.
 """
 
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from concurrent.futures import Future
 from datetime import UTC, datetime
 from typing import NamedTuple
@@ -14,13 +17,20 @@ from switchback.agent.targets.kubernetes.api import FAILURES, Api
 from switchback.agent.targets.kubernetes.names import DEPLOYMENT, STATEFUL_SET, Ref
 from switchback.agent.targets.kubernetes.paths import Json, find
 
+PRIMARY = "-primary"
+"""Flagger serves from a copy of a Deployment, and adds this to its name and to one of its labels."""
+_ROLLOUT_LABEL = "rollouts-pod-template-hash"
+_KEPT = "name", "env", "envFrom", "image", "resources", "volumeMounts"
+
 
 class Pod(NamedTuple):
     uid: str
     name: str
     workload: Ref | None
+    is_of_rollout: bool
+    """Argo Rollouts made it."""
     made_from: Json
-    """Its annotations and containers, in the shape of a template."""
+    """Its annotations, containers and volumes, in the shape of a template."""
     created: str
     ends: datetime | None
     """When its grace period is over, if it is being deleted."""
@@ -41,23 +51,29 @@ def pod_of(whole: Json) -> Pod:
     conditions = {each["type"]: each for each in status.get("conditions", ())}
     reasons = [find(each, ("state", "waiting", "reason")) for each in containers]
     reasons.append(find(conditions, ("PodScheduled", "reason")))
-    kept = [
-        {key: each.get(key) for key in ("name", "env", "image", "resources")}
-        for each in whole["spec"]["containers"]
-    ]
+    spec = {
+        kind: [{key: each.get(key) for key in _KEPT} for each in whole["spec"].get(kind, ())]
+        for kind in ("containers", "initContainers")
+    }
+    spec["volumes"] = whole["spec"].get("volumes", [])
     ends = metadata.get("deletionTimestamp")
+    told_to_stop = bool(ends) or find(conditions, ("DisruptionTarget", "status")) == "True"
+    dead = (
+        1 if status.get("reason") == "Evicted" else sum(_is_dead(each, told_to_stop) for each in containers)
+    )
     return Pod(
         uid=metadata["uid"],
         name=metadata["name"],
         workload=_workload_of(metadata),
-        made_from={"metadata": {"annotations": metadata.get("annotations")}, "spec": {"containers": kept}},
+        is_of_rollout=_ROLLOUT_LABEL in metadata.get("labels", ()),
+        made_from={"metadata": {"annotations": metadata.get("annotations")}, "spec": spec},
         created=metadata["creationTimestamp"],
         ends=datetime.fromisoformat(ends) if ends else None,
         finished=status.get("phase") in ("Succeeded", "Failed"),
         ready=not ends and find(conditions, ("Ready", "status")) == "True",
         waits_for=next(filter(None, reasons), ""),
         restarts=(restarts := sum(each.get("restartCount", 0) for each in containers)),
-        deaths=restarts + sum(_is_dead(each, bool(ends)) for each in containers),
+        deaths=restarts + dead,
     )
 
 
@@ -77,11 +93,13 @@ def _is_dead(container: Json, told_to_stop: bool) -> bool:
 
 
 class Pods:
-    def __init__(self, api: Api, workload: Ref, selector: Json) -> None:
+    def __init__(self, api: Api, workload: Ref | None, selector: str) -> None:
+        """With no `workload`, it has every pod that is selected."""
         self.selector = selector
         self._api, self._workload = api, workload
         self._lock = threading.Lock()
         self._pods: dict[str, Pod] = {}
+        self._copies: dict[str, Pod] = {}
         self._listed: Future[None] | None = None
         """None while nothing follows them."""
         self._died: list[str] | None = None
@@ -100,6 +118,12 @@ class Pods:
         with self._lock:
             return [pod for pod in self._pods.values() if pod.may_serve(now)]
 
+    def copies(self) -> list[Pod]:
+        """Those that a canary controller runs in the workload's place."""
+        now = datetime.now(UTC)
+        with self._lock:
+            return [pod for pod in self._copies.values() if pod.may_serve(now)]
+
     def take_deaths(self) -> list[str]:
         with self._lock:
             died, self._died = self._died or [], self._died and []
@@ -108,7 +132,7 @@ class Pods:
     def _follow(self, listed: "Future[None]") -> None:
         try:
             pods, version = self._api.list_pods(self.selector, pod_of)
-            self._see(pods, gone=self._pods.keys() - {pod.uid for pod in pods})
+            self._see(pods, gone={*self._pods, *self._copies} - {pod.uid for pod in pods})
             listed.set_result(None)
             for event, whole in self._api.watch_pods(self.selector, version):
                 self._see([pod := pod_of(whole)], gone=[pod.uid] * (event == "DELETED"))
@@ -118,14 +142,18 @@ class Pods:
         finally:
             self._listed = None
 
-    def _see(self, pods: Iterable[Pod], gone: Iterable[str]) -> None:
+    def _see(self, pods: Sequence[Pod], gone: Iterable[str]) -> None:
         with self._lock:
             died = []
-            for pod in (each for each in pods if each.workload == self._workload):
+            for pod in (each for each in pods if self._workload in (None, each.workload)):
                 last = self._pods.get(pod.uid)
                 counted = last.deaths if last and last.restarts <= pod.restarts else 0  # A reboot resets it.
                 died += [pod.name] * (pod.deaths - counted)
                 self._pods[pod.uid] = pod._replace(deaths=max(pod.deaths, counted))
+            if self._workload and self._workload.kind == DEPLOYMENT:
+                primary = Ref(DEPLOYMENT, self._workload.name + PRIMARY)
+                self._copies |= {pod.uid: pod for pod in pods if pod.is_of_rollout or pod.workload == primary}
             for uid in gone:
                 self._pods.pop(uid, None)
+                self._copies.pop(uid, None)
             self._died = [] if self._died is None else self._died + died

@@ -5,7 +5,8 @@
 2. An arm that evicts may not leave under half of control's room for keys. That room is control's
    `maxmemory`, or with no limit what the server holds.
 
-The experiment's file lifts both with `may_evict`.
+The experiment's file lifts both with `may_evict`. A lesser cut is a fair experiment, since it evicts only
+keys that control's own policy may. It is allowed, and the check says what it costs.
 """
 
 from collections.abc import Mapping
@@ -32,6 +33,10 @@ class Memory(NamedTuple):
         )
 
     @property
+    def room_bytes(self) -> int:
+        return self.limit_bytes or self.used_bytes
+
+    @property
     def reach(self) -> int:
         kind = self.policy.split("-")[0]
         return list(_REACHES).index(kind) if kind in _REACHES else 0
@@ -42,8 +47,23 @@ def loss(control: Memory, arm: Memory) -> str:
     if arm.reach > control.reach:
         own, other = (list(_REACHES.values())[each.reach] for each in (arm, control))
         return f"{arm.policy} may evict {own}, and control's {control.policy} evicts {other}"
-    had_bytes = control.limit_bytes or control.used_bytes
+    had_bytes = control.room_bytes
     is_halved = 2 * (arm.limit_bytes - arm.empty_bytes) < had_bytes - control.empty_bytes
     if arm.reach and 0 < arm.limit_bytes < had_bytes and is_halved:
         return f"a maxmemory of {arm.limit_bytes:,} bytes could evict most of control's {had_bytes:,}"
     return ""
+
+
+def cost(control: Memory, arm: Memory) -> str:
+    """Of a smaller `maxmemory`. Empty if the arm has none."""
+    if not 0 < arm.limit_bytes < control.room_bytes:
+        return ""
+    cut = (
+        f"maxmemory is {control.room_bytes - arm.limit_bytes:,} bytes below control's {control.room_bytes:,}"
+    )
+    if not arm.reach:
+        return f"{cut}. {arm.policy} evicts nothing, so writes fail while the server holds more"
+    return (
+        f"{cut}. Each flip evicts the keys that no longer fit, and control does not bring them back. "
+        "Give it a washout in which the cache can fill again"
+    )

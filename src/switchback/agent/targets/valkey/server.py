@@ -12,7 +12,7 @@ import os
 import re
 import threading
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from itertools import chain
 from pathlib import Path
@@ -174,7 +174,9 @@ class Valkey:
         saves, path = rewrites["calls"] - rewrites["failed_calls"], str(info["config_file"])
         self._file = _ConfigFile(path, changed_ns if path == self._file.path else _changed_ns(path), saves)
         resets = self._count_resets(info)
-        sizes = (info[name] for name in ("maxmemory", "used_memory", "used_memory_startup"))
+        memory = eviction.Memory(
+            info["maxmemory_policy"], info["maxmemory"], info["used_memory"], info["used_memory_startup"]
+        )
         return Reading(
             values={name: found[parameter] for name, parameter in self._parameters.items()},
             instance=info["run_id"],
@@ -186,16 +188,23 @@ class Valkey:
             local=self._is_direct(info),
             stops_alone=bool(info.get("cluster_enabled")) and found.get(_READS_WHEN_DOWN) == "no",
             means=_means,
-            destroys=partial(self._destroys, eviction.Memory(info["maxmemory_policy"], *sizes)),
+            destroys=partial(self._compare, eviction.loss, memory),
+            costs=partial(self._compare, eviction.cost, memory),
         )
 
-    def _destroys(self, serving: eviction.Memory, control: Settings, values: Settings) -> str:
+    def _compare(
+        self,
+        rule: Callable[[eviction.Memory, eviction.Memory], str],
+        serving: eviction.Memory,
+        control: Settings,
+        values: Settings,
+    ) -> str:
         def under(settings: Settings) -> eviction.Memory:
             return serving.under(
                 {self._parameters[name]: _canonical(each) for name, each in settings.items()}
             )
 
-        return eviction.loss(under(control), under({**control, **values}))
+        return rule(under(control), under({**control, **values}))
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
         """CONFIG SET is all or nothing, so there is nothing to interrupt."""
