@@ -38,7 +38,11 @@ class Handler(BaseHTTPRequestHandler):
             "status": "success",
             "data": ["cluster"] if url.path.endswith("labels") else store.clusters,
         }
-        if "query" in fields:
+        if fields.get("query", "").startswith("up{"):
+            listed = (pod for pod, until_s in store.pods.items() if float(fields["time"]) < until_s)
+            result = [{"metric": {"__name__": "up", "cluster": "a", "instance": pod}} for pod in listed]
+            answer["data"] = {"resultType": "vector", "result": result}
+        elif "query" in fields:
             to_s, seconds = float(fields["time"]), int(re.search(r"\[(\d+)s\]$", fields["query"])[1])
             times = [each / 2 for each in range(int(2 * (to_s - seconds)) + 1, int(2 * to_s) + 1)]
             result = [
@@ -111,7 +115,8 @@ def test_blocks_wait_for_a_whole_answer_and_then_name_the_pod_that_vanished(rig,
     store.status, store.ahead_s = 503, 0
     said(rig, "status 503")
     assert values(monitor.scrape(), "agent_store_read", cluster="a") == [0]
-    store.status, gone_s = 200, time.time() + 3
+    block_s = 3  # In a washout, a pod that is not replaced was only scaled in.
+    store.status, gone_s = 200, since_us / 1e6 + block_s * ((time.time() - since_us / 1e6) // block_s + 1.8)
     store.pods["q"] = gone_s
     blocks = [each for each in rig.sealed_past("e", "a", gone_s) if each["start_us"] >= since_us]
     (block,) = (each for each in blocks if each["vanished"])
@@ -159,7 +164,7 @@ def test_a_check_shows_what_a_selector_reads(rig, store):
     text = re.sub(r"start = .*", "start = 2099-01-01T00:00:00Z", file.read_text()).replace('"e"', '"f"')
     file.write_text(text + 'ms = { better = "lower", series = "tok" }')
     done = rig.cli("create", "--check", file, check=False)
-    assert "No series is named tok" in done.stdout + done.stderr and "1 sampled source" in done.stdout
+    assert "No series is named tok" in done.stdout + done.stderr and "2 sampled sources" in done.stdout
 
 
 def field(number, value):

@@ -1,6 +1,7 @@
 """A store's raw samples, with no network. Blocks last 100 s, and samples come within 30 s of each other."""
 
 import json
+import math
 import random
 from collections import Counter, defaultdict
 
@@ -14,6 +15,7 @@ from switchback.agent.series.stamps import Past, Stamps
 from switchback.clock import Fix, Interval
 from switchback.node.stamper import GrantState
 from switchback.spans import union
+from switchback.wire.batch import Death
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.series import SeriesRule, Vanishing
 from switchback.wire.stamp import Status
@@ -25,7 +27,7 @@ TIMES = range(5, 360, 10)
 class Bench:
     def __init__(self, *its_rules, replica_label="copy"):
         self._rules, self._samples = its_rules, []
-        self.values, self.uncertain, self.vanished = defaultdict(list), [], []
+        self.values, self.uncertain, self.vanished, self.deaths = defaultdict(list), [], [], []
         self.meter = ClusterMeter(us(0), 30 * S, "cluster", replica_label)
 
     def store(self, name, value_at, times=TIMES, arrives=lambda at_s: at_s, instance="p", **labels):
@@ -57,9 +59,13 @@ class Bench:
         assert all(each.last_us >= from_us for each in settled.vanished)
         self.vanished += settled.vanished
         self.uncertain += settled.uncertain
+        self.deaths += settled.deaths
 
     def total(self, metric, block):
         return len(self.values[metric, block]), pytest.approx(sum(self.values[metric, block]))
+
+    def valid(self, metric, block):
+        return [each for each in self.values[metric, block] if math.isfinite(each)]
 
     def named(self):
         """After the first samples."""
@@ -144,14 +150,14 @@ def test_a_replaced_pod_is_one_vanishing_and_its_loss_has_its_own_size(has_marke
         )
     bench.store("asked_total", lambda at_s: at_s - 178, range(185, 360, 10), code="200", instance="new")
     assert bench.run().vanished == [Vanishing(us(145), 'asked_total{instance="p"}', 2)]
-    assert bench.named() == [(145, 185)] and bench.total("error", 1) == (9000 + 80 + 10, 40)
+    assert bench.named() == [(145, 155), (175, 185)] and bench.total("error", 1) == (9000 + 80 + 10, 40)
     assert sum(each.most for each in bench.uncertain if each.from_us > us(100)) == 20 + 7
 
 
-def test_a_counter_that_falls_is_named_and_counts_on_from_there():
+def test_a_process_whose_counters_begin_again_has_died_and_counts_on_from_there():
     bench = Bench(ERROR)
     bench.store("asked_total", lambda at_s: at_s % 152, code="200")
-    assert bench.run(300).vanished == [Vanishing(us(145), 'asked_total{instance="p",code="200"}', 1)]
+    assert bench.run(300).deaths == [Death("p", us(145), us(155))]
     assert bench.named() == [(145, 155)] and bench.total("error", 1) == (80, 0)
 
 
@@ -160,7 +166,8 @@ def test_a_new_series_of_a_known_process_follows_the_rule_for_counters(counter, 
     bench = Bench(ratio("error", 'asked_total{code="500"}', "asked_total", counter))
     bench.store("asked_total", lambda at_s: at_s, code="200")
     bench.store("asked_total", lambda _: 7, range(155, 360, 10), code="500")
-    assert bench.run().total("error", 1) == (90 + errors, errors) and bench.named() == named
+    valid = bench.run().valid("error", 1)  # A ratio with so much unknown is invalid in that interval.
+    assert (len(valid), sum(valid)) == (97 if errors else 80, errors) and bench.named() == named
 
 
 def test_a_series_that_comes_back_or_has_its_own_times_is_not_new():
@@ -168,16 +175,17 @@ def test_a_series_that_comes_back_or_has_its_own_times_is_not_new():
     bench.store("asked_total", lambda at_s: at_s, code="200")
     bench.store("asked_total", lambda _: 9000, [5, 15, *range(155, 360, 10)], code="500")
     bench.store("asked_total", lambda _: 9000, range(157, 360, 10), code="503")
-    assert bench.run().total("error", 1) == (90, 0)
+    assert set(bench.run().valid("error", 1)) == {0} and bench.total("error", 2) == (90, 0)
+    assert len(bench.values["error", 1]) <= 90 and any(low < 150 < high for low, high in bench.named())
 
 
-def test_a_hole_in_the_store_is_named_and_is_no_vanishing():
+def test_a_hole_in_the_store_is_excluded_or_named_and_is_no_vanishing():
     bench = Bench(ERROR, gauge("pods", "up"))
     times = [at_s for at_s in TIMES if not 120 < at_s < 180]
     bench.store("asked_total", lambda at_s: at_s, times, code="200")
     bench.store("up", lambda _: 1, times)
     assert bench.run().named() == [(115, 185)] and not bench.vanished
-    assert {each.metric for each in bench.uncertain if each.from_us > us(100)} == {"error", "pods"}
+    assert {each.metric for each in bench.uncertain if each.from_us > us(100)} == {"pods"}
     assert bench.total("error", 1) == (20, 0) and bench.total("pods", 1) == (30, 30)
 
 
@@ -241,7 +249,7 @@ def test_replicas_under_a_label_that_was_not_given_are_named_and_not_counted(giv
             bench.store(name, lambda at_s: at_s, times, instance=instance, code="200", ha=replica)
     assert not any(bench.run().values.values()) and bench.named()[0][1] > 300
     assert {each.metric for each in bench.uncertain} == {"error", "ms", "pods"}
-    assert all("--replica-label ha" in each.text for each in list(bench.meter.problems())[-3:])
+    assert sum("--replica-label ha" in each.text for each in bench.meter.state().problems) == 3
 
 
 def test_a_label_of_the_app_s_own_is_no_replica_s_though_another_target_is_scraped_twice():
@@ -275,7 +283,7 @@ def test_a_store_that_does_not_show_who_scrapes_must_be_given_its_replica_label(
     bench.store(beside, lambda _: 1)
     bench.store("asked_total", lambda at_s: at_s, code="200")
     assert bench.run().total("error", 1) == (count, 0) and bool(bench.named()) == (not count)
-    assert any("give --replica-label" in each.text for each in bench.meter.problems()) == (not count)
+    assert any("give --replica-label" in each.text for each in bench.meter.state().problems) == (not count)
 
 
 def test_a_gauge_s_sample_from_the_guard_window_fills_no_kept_tick():
@@ -287,6 +295,8 @@ def test_a_gauge_s_sample_from_the_guard_window_fills_no_kept_tick():
 def test_one_query_serves_the_selectors_that_it_includes():
     wanted = rules(ERROR, gauge("pods", 'replicas{k8s_app="fares"}'))
     assert selectors_for(wanted, "cluster", "a", spellings(["k8s.app"])) == [
-        '{__name__=~"asked|asked[._]total|target[._]info|up",cluster="a"}',
+        '{__name__=~"asked|asked[._]total|asked[._]up|'
+        'process[._]start[._]time[._]seconds|replicas[._]up|target[._]info|up",cluster="a"}',
         '{__name__=~"replicas",cluster="a","k8s.app"="fares"}',
+        '{__name__=~"replicas",cluster="a",otel_metric_overflow="true"}',
     ]

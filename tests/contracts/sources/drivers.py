@@ -5,6 +5,6 @@
   until `story.until_s`. Its streams come from `servers.sources(cluster)`.
 """
 
-from tests.contracts.sources import otlp, scraped
+from tests.contracts.sources import central, otlp, scraped
 
-DRIVERS = {"scraped": scraped, "otlp": otlp}
+DRIVERS = {"scraped": scraped, "otlp": otlp, "central": central}

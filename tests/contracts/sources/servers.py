@@ -46,7 +46,9 @@ class Seen:
 
     def __init__(self):
         self._values = defaultdict(list)
-        self._unread, self._uncertain, self._vanished = defaultdict(list), defaultdict(list), []
+        self._unread, self._uncertain, self.died_us = defaultdict(list), defaultdict(list), []
+        self.vanished = []
+        """The block of each process that left a store. A verdict is withheld if those follow the arm."""
         self.problems = set()
         """All that `status` would have said at some time."""
         self._watermarks_us = defaultdict(int)
@@ -60,7 +62,7 @@ class Seen:
                         self._values[metric, each.stamps[0].block].append(value)
         if report:
             self._unread[stream] += report.unread
-            self._vanished += (each.last_us for each in report.vanished)
+            self.vanished += (_block_of(each.last_us) for each in report.vanished)
             for each in report.uncertain:
                 self._uncertain[each.metric].append((each.from_us, each.to_us))
             self.problems |= {each.text for each in report.state.problems} if report.state else set()
@@ -74,7 +76,7 @@ class Seen:
     def deaths(self):
         """The block of each."""
         starts_us = [from_us for spans in self._unread.values() for from_us, _ in union(spans)]
-        return sorted(block for at_us in starts_us + self._vanished if (block := _block_of(at_us)) >= 0)
+        return sorted(block for at_us in starts_us + self.died_us if (block := _block_of(at_us)) >= 0)
 
     def named(self, metric, block):
         """The spans of its kept window, in seconds, that are named missing for any reason."""
@@ -100,6 +102,8 @@ class Servers:
         def record(source, rows, seen, watermark_us):
             report = seen.report.source if seen.report else None
             its = servers.seen[source.link.cluster]
+            progress = source.spool.progress
+            its.died_us += (each.alive_us + progress.offset_us for each in progress.deaths or ())
             its.take(source.spool.origin.stream, rows, report, watermark_us)
             cut(source, rows, seen, watermark_us)
 

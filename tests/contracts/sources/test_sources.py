@@ -40,9 +40,7 @@ def test_each_kind_of_source_has_a_driver():
     opening = {
         str(each.relative_to(root)) for each in root.rglob("*.py") if "sources.opened(" in each.read_text()
     }
-    assert opening - {"agent/central/agent.py"} == {each.OPENS_SOURCES_IN for each in DRIVERS.values()} - {
-        "agent/central/agent.py"
-    }
+    assert opening == {each.OPENS_SOURCES_IN for each in DRIVERS.values()}
 
 
 def test_a_steady_fleet_is_counted_whole(read):

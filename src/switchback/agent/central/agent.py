@@ -12,7 +12,7 @@ from switchback.agent.central.health import serve_health
 from switchback.agent.central.options import CentralOptions
 from switchback.agent.central.queries import spellings
 from switchback.agent.central.reader import ClusterReader
-from switchback.agent.central.store import Store
+from switchback.agent.central.store import ANY_PART, Answer, QueryRefusedError, Store
 from switchback.agent.preview import Previewer
 from switchback.agent.series.source import MAX_SOURCES, Source, warn_once
 from switchback.agent.series.sources import Sources
@@ -65,20 +65,24 @@ class _Agent:
             finding.cancel()
 
     async def _find_clusters(self, tasks: asyncio.TaskGroup) -> None:
-        """A refusal of the first request ends the agent, since its options are wrong."""
+        """It ends the agent if the first answer shows that the address or the credentials are wrong.
+
+        A list may be partial, so that one failed store holds up only its own clusters.
+        """
         options, said, is_first = self._options, "", True
         listed_s = time.monotonic()
         while True:
             asked_s = time.monotonic()
             try:
-                self._labels |= spellings(await self._list("labels"))
-                names = await self._list(f"label/{self._labels.get(options.by, options.by)}/values")
+                self._labels |= spellings((await self._list("labels")).data)
+                listed = await self._list(f"label/{self._labels.get(options.by, options.by)}/values")
+                names = listed.data
                 problem = "" if names else f"No series in Prometheus has the label {options.by}. Check --by."
                 unseen_us = int((time.monotonic() - listed_s) * SECOND_US) + options.wait_us
                 self._open([] if options.cluster else names, tasks, 0 if is_first else unseen_us)
-                listed_s = asked_s
+                listed_s = listed_s if listed.warnings else asked_s
             except SwitchbackError as error:
-                if is_first and isinstance(error, InputError):
+                if is_first and isinstance(error, InputError) and not isinstance(error, QueryRefusedError):
                     raise
                 problem = str(error)
             if problem != said:
@@ -86,10 +90,10 @@ class _Agent:
             said, is_first = problem, False
             await asyncio.sleep(options.every_us / SECOND_US)
 
-    async def _list(self, path: str) -> list[str]:
+    async def _list(self, path: str) -> Answer[list[str]]:
         now_s = int(time.time())
         span = {"start": str(now_s - _LISTED_WITHIN_S), "end": str(now_s + 1)}
-        return (await self._store.ask(path, span, list[str])).data
+        return await self._store.ask(path, span | ANY_PART, list[str])
 
     def _open(self, clusters: list[str], tasks: asyncio.TaskGroup, unseen_us: int = 0) -> None:
         for cluster in (each for each in clusters if each not in self._clusters):

@@ -1,129 +1,270 @@
-"""From a store's answers about one cluster to its rows and named spans. No I/O, and no clock.
+"""From a store's answers about one cluster to its rows, deaths and named spans. No I/O, and no clock.
 
-The user gives one bound: the store has a series' next sample within `wait_us` of its last. Samples are
-counted as they come, and the watermark stays that far behind the cluster's newest. So it stands still while
-the store is down or lags, and a series whose last sample it passes has vanished.
+Each process has a meter of its own, and the cluster has one stream.
+
+1. The user gives one bound: the store has a series' next sample within `wait_us` of its last. Samples are
+   counted as they come, and the watermark stays that far behind the newest, for processes that are new.
+2. It also waits for each process that has a series to read, until `routes` shows that it has ended.
+3. A process that ended while it was down, and is replaced, has died: see `replacements`.
+4. Any other end is a vanishing, since a deploy and an eviction leave the same samples. In a washout that
+   needs a replacement too, because a flip may itself scale a fleet in.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from operator import attrgetter
+import math
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable, Iterator
+from functools import reduce
+from operator import and_, attrgetter
+
+import msgspec
 
 from switchback.agent.central import naming
-from switchback.agent.central.gauges import Gauges
-from switchback.agent.central.samples import Samples, Window
-from switchback.agent.central.stored import Stored
-from switchback.agent.central.tracks import Tracks
-from switchback.agent.series.intervals import Increase, Interval
-from switchback.agent.series.levels import Level
+from switchback.agent.central.process import Process, Round, uses_of
+from switchback.agent.central.replacements import Replacements
+from switchback.agent.central.routes import Route, route_of
+from switchback.agent.central.samples import Key, Kind, Samples, Timeline
+from switchback.agent.central.stored import Stored, address_of
+from switchback.agent.central.targets import by_target
+from switchback.agent.series.matching import Matching
 from switchback.agent.series.peers import Peers
-from switchback.agent.series.points import Series
-from switchback.agent.series.row_maker import RowMaker, Settled
+from switchback.agent.series.points import Page, Series
+from switchback.agent.series.row_maker import Part, Settled
 from switchback.agent.series.rows import MAX_ROWS
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.stamps import Stamps
-from switchback.spans import Span, union
+from switchback.clock import SECOND_US
+from switchback.wire.batch import Death
+from switchback.wire.series import (
+    MAX_PROBLEM_CHARACTERS,
+    SourceProblem,
+    SourceState,
+    Uncertain,
+)
 
 ALL_GONE = "All its series have vanished from Prometheus"
+LOOKBACK_US = 300 * SECOND_US
+"""A series that is not marked stale is in an instant query's answer for this long."""
 
 
-class ClusterMeter(RowMaker):
+class ClusterMeter:
     def __init__(self, from_us: int, wait_us: int, by: str, replica_label: str | None) -> None:
         """Nobody has counted anything after `from_us`."""
-        super().__init__(Peers())
-        self.watermark_us = self.newest_us = self._first_read_us = from_us
-        self._wait_us = self._usual_us = wait_us
-        self._by = by
-        self._samples, self._tracks, self._gauges = Samples(replica_label), Tracks(wait_us), Gauges(wait_us)
+        self.watermark_us = self.newest_us = self._from_us = self._heard_us = from_us
+        self._wait_us, self._by = wait_us, by
+        self._samples, self._peers = Samples(replica_label), Peers()
+        self._processes: dict[Series, Process] = {}
+        self._taken_us: dict[Key, int] = {}
+        self._routes = defaultdict[Hashable, Route](lambda: Route(wait_us))
+        self._routes_of: dict[Series, Hashable] = {}
+        self._stale_us: dict[Series, int] = {}
+        """The last sample of each target that was then marked stale."""
+        self._replacements = Replacements()
+        self._paces: dict[str, float] = {}
         self._shown: set[str] = set()
         """The metrics that have had a series."""
-        self._matched: tuple[Rules, set[Series], set[Series]] | None = None
-        self._rounds = 0
+        self._doubted: dict[str, str] = {}
+        """Those that the last answer leaves in doubt for the whole cluster, each with the cause."""
+        self._rules = Rules(frozenset())
+        self._asked_us = 0
 
     @property
     def asks_from_us(self) -> int:
         """Its first answer reaches further back, to show which series are old, and what parts they have."""
-        return self.watermark_us - 2 * self._wait_us * (not self._rounds)
+        return self.watermark_us - 2 * self._wait_us * (not self._asked_us)
+
+    def overdue(self, waits: int = 1) -> dict[Series, Process]:
+        due_us = self._asked_us - waits * self._wait_us
+        return {target: each for target, each in self._live().items() if each.scrapes.newest_us < due_us}
+
+    @property
+    def checks_at_us(self) -> int | None:
+        """When an instant query of `up` would show which of those that are overdue have been marked stale."""
+        times_us = [each.scrapes.newest_us for target, each in self.overdue().items() if target.name]
+        return min(min(times_us) + LOOKBACK_US * 4 // 5, self._asked_us) if times_us else None
+
+    def note_listed(self, answer: Iterable[Stored], at_us: int) -> None:
+        listed = self._samples.series_of(answer)
+        for target, each in self.overdue().items():
+            if target.name and target not in listed and each.scrapes.newest_us < at_us:
+                self._stale_us[target] = each.scrapes.newest_us
 
     def take(self, answer: Iterable[Stored], rules: Rules, stamps: Stamps, to_us: int) -> Settled:
         """`answer` has all that the store holds for `rules`, from `asks_from_us` until `to_us`."""
-        from_us, self._now_us = self.watermark_us, to_us
-
-        def taken_us(series: Series, is_gauge: bool) -> int:
-            return max((self._gauges if is_gauge else self._tracks).taken_us(series), from_us - 1)
-
-        window = self._samples.window(answer, rules, taken_us, to_us - self._wait_us)
-        self.newest_us = max(self.newest_us, min(window.newest_us, to_us))
-        whole_us = self.watermark_us = max(from_us, self.newest_us - self._wait_us)
-        self._rounds += 1
-        self._match(window, rules)
-        changes, settled = self._tracks.take(window.counters, rules, whole_us), Settled(whole_us)
-        ended = changes.ended + self._gauges.take(window.gauges, rules, stamps, whole_us)
-        settled.vanished = naming.vanishings(ended, self._by)
-        settled.uncertain += naming.uncertain(changes.losses, rules, stamps, from_us)
-        for increases in _in_turns(changes.increases):
-            self._make_rows(Interval(increases, set()), stamps, from_us, settled)
-        counts = self._spread.take(changes.increases, stamps, from_us, self._wait_us)
-        levels = self._gauges.settle(from_us, whole_us)
-        self._add_levels(levels + counts, stamps, settled)
-        self._name_metrics_with_no_series((from_us, whole_us), rules, settled)
-        self._name_empty_ticks((from_us, whole_us), levels, stamps, settled)
-        settled.uncertain += (self._doubt(m, (from_us, whole_us), why) for m, why in window.refused.items())
-        return settled
+        from_us, self._asked_us, self._rules = self.watermark_us, to_us, rules
+        window = self._samples.window(
+            answer, rules, lambda key: max(self._taken_us.get(key, 0), from_us - 1), to_us - self._wait_us
+        )
+        targets, now = by_target(window.timelines), Round(rules, stamps, from_us, self._paces)
+        read = self._read(targets, rules)
+        for target, each in self._live().items():
+            if not any(timeline.points for timeline in read.get(target, {}).values()):
+                each.note_silence(min(window.newest_us, to_us))
+        for target, timelines in read.items():
+            self._take(target, timelines, now)
+        self._heard_us = max(self._heard_us, min(window.newest_us, to_us))
+        newest_us = max((each.scrapes.newest_us for each in self._live().values()), default=0)
+        if not newest_us and (self._shown or window.refused):
+            newest_us = self._heard_us
+        self.newest_us = max(self.newest_us, min(newest_us, to_us))
+        settled = Settled(from_us)
+        for target, each in self._live().items():
+            if self._has_ended(target, each):
+                each.take(read.get(target, {}), self._taken_us, True, now)
+                self._end(target, each, each.scrapes.read_us + (each.scrapes.gap_us or 1), now, settled)
+        held_us = [each.complete_us for each in self._live().values()]
+        self._doubted = window.refused
+        for part in now.parts if window.refused else ():  # Both copies were read until they overlapped.
+            part.rows[:] = [each for each in part.rows if not each.columns.keys() <= window.refused.keys()]
+        return self._settled(max(from_us, min([self.newest_us - self._wait_us, *held_us])), now, settled)
 
     def skip_to(self, to_us: int, stamps: Stamps) -> Settled:
         """Stop waiting for the time before this, and name it."""
         from_us, settled = self.watermark_us, Settled(max(self.watermark_us, to_us))
-        if from_us < to_us:
-            self.watermark_us, settled.unread = to_us, [(from_us, to_us)]
-            self._add_levels(self._gauges.settle(from_us, to_us), stamps, settled)
-            self._tracks.skip_to(to_us)
-            self._gauges.skip_to(to_us)
+        now, is_read = (
+            Round(self._rules, stamps, from_us, self._paces),
+            self.newest_us > to_us + self._wait_us,
+        )
+        for target, each in self._live().items():
+            if each.complete_us < to_us and is_read:
+                self._end(target, each, self.newest_us, now, settled)
+            elif each.complete_us < to_us:
+                each.end(0, now)
+        if not is_read and from_us < to_us:
+            if self._shown or self._heard_us < to_us:
+                settled.unread = [(from_us, to_us)]
+            else:
+                settled.uncertain += (Uncertain(each.metric, from_us, to_us) for each in self._rules.rules)
+        return self._settled(settled.watermark_us, now, settled)
+
+    def state(self) -> SourceState:
+        """A metric is absent only if it is in every process."""
+        meters = [each.meter for each in self._live().values() if each.meter]
+        told = [set(each.problems()) for each in meters] or [self._with_no_series()]
+        lacking = Counter(
+            m for its in told for m in {each.metric for each in its if each.kind != "uncertain"}
+        )
+        problems = {
+            each for its in told for each in its if each.kind != "absent" or lacking[each.metric] == len(told)
+        }
+        problems |= {
+            SourceProblem("uncertain", why[:MAX_PROBLEM_CHARACTERS], metric)
+            for metric, why in self._doubted.items()
+        }
+        lacks = defaultdict[str, list[int]](list)
+        for metric, bits in (pair for each in meters for pair in each.lacks):
+            lacks[metric].append(bits)
+        return SourceState(
+            tuple(sorted(problems, key=attrgetter("kind", "metric", "text"))),
+            units=tuple(sorted({pair for each in meters for pair in each.units})),
+            lacks=tuple(sorted((metric, reduce(and_, bits)) for metric, bits in lacks.items())),
+        )
+
+    def _with_no_series(self) -> set[SourceProblem]:
+        (matching := Matching(Peers())).see(Page(), self._rules)
+        found = matching.findings().items()
+        return {SourceProblem(each.kind, each.text[:MAX_PROBLEM_CHARACTERS], m) for m, each in found}
+
+    def _live(self) -> dict[Series, Process]:
+        return {target: each for target, each in self._processes.items() if each.is_live}
+
+    def _read(
+        self, targets: dict[Series, dict[Key, Timeline]], rules: Rules
+    ) -> dict[Series, dict[Key, Timeline]]:
+        """Those with a series to read. One that has no `up` first waits for it, in case that is only late."""
+        read, times_us = {}, defaultdict[Hashable, list[int]](list)
+        for target, timelines in targets.items():
+            own = [timelines[Key(Kind.SIGN, target)]] if target.name else list(timelines.values())
+            route = self._routes_of[target] = route_of(target, own[0].replica)
+            its_us = {each.end_us for timeline in own for each in timeline.points}
+            times_us[route] += its_us
+            is_sure = target.name or min(its_us, default=math.inf) <= self._asked_us - self._wait_us
+            if target in self._processes or (is_sure and any(uses_of(key, rules) for key in timelines)):
+                read[target] = timelines
+        self._routes_of = {
+            target: route
+            for target, route in self._routes_of.items()
+            if target in targets or target in self._processes
+        }
+        for route, its in times_us.items():
+            self._routes[route].see(its)
+        for route in self._routes.keys() - set(self._routes_of.values()):
+            del self._routes[route]
+        return read
+
+    def _take(self, target: Series, timelines: dict[Key, Timeline], now: Round) -> None:
+        if target not in self._processes:
+            self._processes[target] = Process(target, self._wait_us, self._peers, self._from_us)
+        was_live = (process := self._processes[target]).is_live
+        process.take(timelines, self._taken_us, False, now)
+        if process.is_live and not was_live:
+            if process.arrived_us > self._from_us + self._wait_us:
+                self._replacements.note_arrival(address_of(target)[0], process.arrived_us)
+            for metric in (each for each in process.metrics if self._doubted.get(each) == ALL_GONE):
+                now.losses.append(naming.Loss("", metric, now.earliest_us, process.arrived_us, math.inf))
+
+    def _has_ended(self, target: Series, process: Process) -> bool:
+        last_us = process.scrapes.newest_us
+        route = self._routes[self._routes_of[target]]
+        return self._stale_us.get(target) == last_us or route.has_gone_on_after(last_us)
+
+    def _end(self, target: Series, process: Process, until_us: int, now: Round, settled: Settled) -> None:
+        """One with no meter has stayed down, and its death has been told."""
+        if process.meter and process.metrics & {each.metric for each in now.rules.rules}:
+            last_us = max(process.answered_us, now.earliest_us)
+            vanishing = naming.vanishing(last_us, process.series, self._by)
+            death = Death(process.name, last_us, max(last_us, process.scrapes.read_us))
+            if is_kept := not all(now.stamps.period_at(last_us)[1]):
+                settled.vanished.append(vanishing)
+            if_replaced = death if process.is_down else None if is_kept else vanishing
+            self._replacements.note_end(address_of(target)[0], last_us, if_replaced)
+        process.end(until_us, now)
+
+    def _settled(self, to_us: int, now: Round, settled: Settled) -> Settled:
+        span, self.watermark_us = (self.watermark_us, to_us), to_us
+        for each in self._replacements.settle(to_us, now.stamps):
+            if isinstance(each, Death):
+                now.deaths.append(each)
+            else:
+                settled.vanished.append(msgspec.structs.replace(each, last_us=max(each.last_us, span[0])))
+        settled.watermark_us, settled.deaths = to_us, now.deaths
+        settled.parts = list(_joined(now.parts, now.stamps))
+        settled.uncertain += naming.uncertain(now.losses, now.stamps, span[0])
+        live = {metric for each in self._live().values() for metric in each.metrics}
+        self._shown = (self._shown | live) & {rule.metric for rule in now.rules.rules}
+        if not settled.unread:
+            self._doubted = dict.fromkeys(self._shown - live, ALL_GONE) | self._doubted
+            settled.uncertain += (Uncertain(metric, *span) for metric in self._doubted if span[0] < span[1])
+        self._forget(to_us - 3 * self._wait_us)
         return settled
 
-    def _match(self, window: Window, rules: Rules) -> None:
-        """An answer has every series that lives, so a ratio's names hold only while answers show them."""
-        shown = rules, set(window.counters), set(window.gauges)
-        if self._findings or shown != self._matched:
-            self._matched = shown
-            self._matching.forget()
-            self._matching.see(window.page(), rules)
-            self._review_names()
+    def _forget(self, before_us: int) -> None:
+        """No answer reaches so far back."""
+        self._taken_us = {key: at_us for key, at_us in self._taken_us.items() if at_us >= before_us}
+        self._stale_us = {key: at_us for key, at_us in self._stale_us.items() if at_us >= before_us}
+        self._processes = {
+            target: each
+            for target, each in self._processes.items()
+            if each.is_live or each.scrapes.newest_us >= before_us
+        }
 
-    def _name_metrics_with_no_series(self, span: Span, rules: Rules, settled: Settled) -> None:
-        """That is no zero: their exporter may be down, while the cluster's other series go on."""
-        uses = {rules.uses(series) for series in self._tracks.live()}
-        uses |= {rules.gauge_uses(series) for series in self._gauges.live()}
-        live = {use.rule.metric for its in uses for use in its if use.is_per or not use.rule.per}
-        self._shown = (self._shown | live) & {rule.metric for rule in rules.rules}
-        settled.uncertain += (self._doubt(metric, span, ALL_GONE) for metric in sorted(self._shown - live))
 
-    def _name_empty_ticks(self, span: Span, levels: list[Level], stamps: Stamps, settled: Settled) -> None:
-        filled, empty = (
-            {(each.rule.metric, each.time_us) for each in levels},
-            defaultdict[str, list[Span]](list),
+def _joined(parts: list[Part], stamps: Stamps) -> Iterator[Part]:
+    """Each part is a batch, so those of one block go together."""
+    groups = defaultdict[Hashable, list[list[Part]]](lambda: [[]])
+    sizes = Counter[Hashable]()
+    for part in parts:
+        key = tuple(tuple(stamps.blocks_at(at_us)) for at_us in (part.time_us, *(part.ticks or ())[:2]))
+        if sizes[key] > MAX_ROWS / 4:
+            groups[key].append([])
+            sizes[key] = 0
+        groups[key][-1].append(part)
+        sizes[key] += sum(len(each.times_us) for each in part.rows)
+    for its in (its for each in groups.values() for its in each):
+        ticks = [each.ticks for each in its if each.ticks]
+        firsts_us, lasts_us, reaches_us = zip(*ticks, strict=True) if ticks else ((), (), ())
+        yield Part(
+            [rows for each in its for rows in each.rows],
+            max(each.time_us for each in its),
+            max(each.interval_us for each in its),
+            (min(firsts_us), max(lasts_us), max(reaches_us)) if ticks else None,
         )
-        for tick_us in stamps.ticks_us:
-            for at_us in range(span[0] + -span[0] % tick_us, span[1], tick_us):
-                for rule in stamps.rules_at(at_us).rules:
-                    if (
-                        rule.tick_us == tick_us
-                        and rule.metric in self._shown
-                        and (rule.metric, at_us) not in filled
-                    ):
-                        empty[rule.metric].append((at_us, at_us + tick_us))
-        for metric, spans in empty.items():
-            settled.uncertain += (self._doubt(metric, each, "") for each in union(spans))
-
-
-def _in_turns(increases: list[Increase]) -> Iterator[list[Increase]]:
-    """Those that share rows: about one scrape of each process, or fewer if that would be too many rows."""
-    turn, count = list[Increase](), 0.0
-    for each in sorted(increases, key=attrgetter("to_us")):
-        if turn and each.to_us > turn[-1].to_us and (each.from_us >= turn[0].to_us or count > MAX_ROWS / 4):
-            yield turn
-            turn, count = [], 0.0
-        turn.append(each)
-        count += each.point.count
-    if turn:
-        yield turn

@@ -1,60 +1,64 @@
-"""What a seal is told of the series that vanished, and of what went uncounted. No I/O."""
+"""What a seal is told of the processes that vanished, and of what went uncounted. No I/O."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
+from typing import NamedTuple
 
 import msgspec
 
-from switchback.agent.central.stored import Process, process_of
-from switchback.agent.central.tracks import Loss
 from switchback.agent.series.points import Series
-from switchback.agent.series.rules import Rules
 from switchback.agent.series.stamps import Stamps
-from switchback.spans import Span
+from switchback.wire.limits import MAX_LABEL_CHARACTERS
 from switchback.wire.series import MAX_SELECTOR_CHARACTERS, MAX_UNCERTAIN, Uncertain, Vanishing, merged
 from switchback.wire.source_names import without_secrets
 
 
-def vanishings(ended: Iterable[tuple[Series, int]], by: str) -> list[Vanishing]:
-    """The series that one process lost at once are one event, however many they are."""
-    events = defaultdict[tuple[int, Process], set[Series]](set)
-    for series, last_us in ended:
-        events[last_us, process_of(series)].add(series)
-    return sorted(Vanishing(last_us, _selector(its, by), len(its)) for (last_us, _), its in events.items())
+class Loss(NamedTuple):
+    process: str
+    metric: str
+    from_us: int
+    to_us: int
+    most: float
+    """Infinite if nothing shows the process's pace."""
 
 
-def _selector(series: set[Series], by: str) -> str:
+def name_of(target: Series) -> str:
+    labels = dict(target.labels)
+    parts = labels.get("job"), labels.get("pod") or labels.get("instance")
+    return without_secrets(" ".join(filter(None, parts)) or "(no job or instance)")[:MAX_LABEL_CHARACTERS]
+
+
+def vanishing(last_us: int, series: set[Series], by: str) -> Vanishing:
     names, shared = {each.name for each in series}, frozenset.intersection(*(each.labels for each in series))
     labels = ",".join(
         f"{label}={msgspec.json.encode(without_secrets(value)).decode()}"
         for label, value in sorted(shared, key=lambda pair: (pair[0] not in ("instance", "job", "pod"), pair))
         if label != by
     )
-    return f"{names.pop() if len(names) == 1 else ''}{{{labels}}}"[:MAX_SELECTOR_CHARACTERS]
+    selector = f"{names.pop() if len(names) == 1 else ''}{{{labels}}}"
+    return Vanishing(last_us, selector[:MAX_SELECTOR_CHARACTERS], len(series))
 
 
-def uncertain(losses: Iterable[Loss], rules: Rules, stamps: Stamps, earliest_us: int) -> Iterator[Uncertain]:
-    """Each span has a count, since a stream is a whole cluster, and a pod is only a part of that.
+def uncertain(losses: Iterable[Loss], stamps: Stamps, earliest_us: int) -> Iterator[Uncertain]:
+    """The metrics that one process lost together get one span, which the ledger then counts once.
 
-    The ledger joins spans that touch, and gives every block of the result its whole count. Under steady churn
-    they would all touch, so each is cut just before the edges of blocks and of kept windows.
+    It joins spans that touch, and gives every block of the result its whole count. Under steady churn they
+    would all touch, so each is cut just before the edges of blocks and of kept windows.
     """
-    by_span = defaultdict[Span, Counter[str]](Counter)
-    for series, from_us, to_us, amount in losses:
-        for rule, is_per in {use[:2] for use in rules.uses(series) if amount}:
-            makes_rows = (is_per or not rule.per) and not rule.spread_us
-            by_span[from_us, to_us][rule.metric] += math.ceil(amount) * makes_rows
+    events = defaultdict[tuple[str, int, int], dict[str, float]](dict)
+    for process, metric, from_us, to_us, count in losses:
+        events[process, from_us, to_us][metric] = count
     by_metrics = defaultdict[frozenset[str], list[Uncertain]](list)
-    for (from_us, to_us), counts in by_span.items():
+    for (_, from_us, to_us), counts in events.items():
         span = max(from_us, earliest_us), to_us
         edges_us = set(stamps.edges_in((span[0], to_us + 1)))
-        count = min(max(*counts.values(), 1), MAX_UNCERTAIN)
+        known = max((math.ceil(each) for each in counts.values() if each < MAX_UNCERTAIN), default=None)
         for start_us, end_us in pairwise(sorted({*span, *edges_us}) if span[0] < to_us else ()):
-            before, after = (count * (at_us - from_us) // (to_us - from_us) for at_us in (start_us, end_us))
-            if before < after:
-                piece = Uncertain("", start_us, end_us - (end_us in edges_us), after - before)
+            before, after = ((known or 0) * (us - from_us) // (to_us - from_us) for us in (start_us, end_us))
+            if before < after or known is None:
+                piece = Uncertain("", start_us, end_us - (end_us in edges_us), known and after - before)
                 by_metrics[frozenset(counts)].append(piece)
     for metrics, pieces in by_metrics.items():
         for piece in merged(pieces):

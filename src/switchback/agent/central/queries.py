@@ -5,7 +5,9 @@ from collections.abc import Iterable, Mapping
 import msgspec
 
 from switchback.agent.central.scraped_twice import TARGETS
-from switchback.agent.series.rules import Rules, Term
+from switchback.agent.series.exposition import START
+from switchback.agent.series.points import UP
+from switchback.agent.series.rules import OVERFLOW, Rules, Term
 from switchback.schedule.selectors import Matcher, plain_name
 
 Spellings = Mapping[str, str]
@@ -26,23 +28,37 @@ def spelt(matchers: Iterable[Matcher], labels: Spellings) -> list[str]:
 
 
 def selectors_for(rules: Rules, by: str, cluster: str, labels: Spellings) -> list[str]:
-    """All the cluster's series that the rules may read. One that another includes is left out.
+    """All the cluster's series that the rules may read, or judge by. One that another includes is left out.
 
-    `up` shows who scrapes each process, and that the store hears from a cluster whose other series stopped.
+    - The signs of life of each process, and of each server behind an exporter.
+    - An SDK's overflow series, which has lost the labels that a selector names.
+    - All of a ratio's numerator that is within its denominator, to show whether the rest is a true zero.
     """
-    wanted = {
-        (frozenset(spelt(t.selector.matchers, labels)), name) for t in rules.terms for name in _names(t)
-    }
-    wanted |= {(frozenset(), name) for name in TARGETS}
+    overflow = frozenset([_equals(*OVERFLOW, labels)])
+    wanted = {(frozenset[str](), name) for name in (*TARGETS, START)}
+    for term in rules.terms:
+        pers = [each.selector.matchers for each in rules.terms if each.rule == term.rule and each.is_per]
+        kept = (m for m in term.selector.matchers if term.is_per or all(m in each for each in pers))
+        own = frozenset(spelt(kept, labels))
+        wanted |= {(each, name) for name in _names(term) for each in (own, overflow)}
+        wanted.add((frozenset(), f"{term.selector.name.partition('_')[0]}_{UP.name}"))
     by_matchers: dict[frozenset[str], list[str]] = {}
     for matchers, name in wanted:
         if not any(name == other and fewer < matchers for fewer, other in wanted):
             by_matchers.setdefault(matchers, []).append(name.replace("_", "[._]"))
-    own = f'{quoted(labels.get(by, by))}="{cluster}"'
+    within = _equals(by, cluster, labels)
     return sorted(
-        f'{{__name__=~"{"|".join(sorted(names))}",{",".join([own, *sorted(matchers)])}}}'
+        f'{{__name__=~"{"|".join(sorted(names))}",{",".join([within, *sorted(matchers)])}}}'
         for matchers, names in by_matchers.items()
     )
+
+
+def ups_of(by: str, cluster: str, labels: Spellings) -> str:
+    return f"{UP.name}{{{_equals(by, cluster, labels)}}}"
+
+
+def _equals(label: str, value: str, labels: Spellings) -> str:
+    return f'{quoted(labels.get(label, label))}="{value}"'
 
 
 def _names(term: Term) -> list[str]:

@@ -2,13 +2,16 @@
 
 import asyncio
 import random
+from dataclasses import replace
 
-from switchback.agent.central.meter import ClusterMeter
+from switchback.agent.central.meter import LOOKBACK_US, ClusterMeter
 from switchback.agent.central.options import CentralOptions
-from switchback.agent.central.queries import Spellings, selectors_for
-from switchback.agent.central.samples import Samples
+from switchback.agent.central.queries import Spellings, selectors_for, ups_of
+from switchback.agent.central.samples import Kind, Samples
+from switchback.agent.central.scrapes import page_of
 from switchback.agent.central.store import Store
 from switchback.agent.central.stored import Matrix, Stored
+from switchback.agent.central.targets import by_target
 from switchback.agent.series.meter import Meter
 from switchback.agent.series.points import CLOCK_SLACK_US, MAX_AGE_US, Page
 from switchback.agent.series.row_maker import Settled
@@ -19,10 +22,12 @@ from switchback.errors import InputError, SwitchbackError, UnavailableError
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import DEFAULT_MISSING_AFTER_US
 from switchback.spans import Span
+from switchback.wire.series import SourceState
 
 _LONGEST_PATIENCE_US = MAX_AGE_US * 3 // 4
 """The agent remembers the schedule for `MAX_AGE_US`."""
-_LAGS = "Prometheus has no recent sample of this cluster. Blocks wait for one until `missing_after`."
+_LAGS = "Prometheus has no recent sample of {}. Blocks wait for one until `missing_after`."
+_MOST_SAMPLED = 64
 
 
 class ClusterReader:
@@ -45,7 +50,7 @@ class ClusterReader:
         self._tenure: Meter | None = None
         """The source has a new one whenever another agent may have counted meanwhile."""
         self._patience_us = DEFAULT_MISSING_AFTER_US
-        source.central_problems = lambda: self._meter.problems() if self._meter else ()
+        source.central = SourceState()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -68,10 +73,19 @@ class ClusterReader:
             answer = await self._fetch(rules, (now.low_us - self._options.wait_us, now.low_us))
         except UnavailableError as error:
             raise InputError(str(error)) from error
-        window = Samples(self._options.replica_label).window(answer, rules, lambda *_: 0, now.low_us)
+        window = Samples(self._options.replica_label).window(answer, rules, lambda _: 0, now.low_us)
         if window.refused:
             raise InputError(f"{min(window.refused.values())}.")
-        return [(window.page(), rules)]
+        pages = [
+            page_of(
+                {key: each.points[-1] for key, each in its.items() if each.points and key.kind != Kind.SIGN}
+            )
+            for its in by_target(window.timelines).values()
+        ]
+        pages = [each for each in pages if rules.reads_any(each)] or [Page()]
+        return [
+            (replace(each, is_anonymous=False), rules) for each in pages[:: len(pages) // _MOST_SAMPLED + 1]
+        ]
 
     async def _keep_up(self) -> None:
         """Apart from the reading, since a query may hang. The servers take a silent stream for a lost one."""
@@ -99,6 +113,7 @@ class ClusterReader:
             self._unseen_us = 0
         if not (source.meter and source.rules.rules):
             self._meter = self._tenure = None
+            source.central = SourceState()
             source.say(NOT_OWNER if source.is_anothers else "")
         elif source.meter is not self._tenure:
             from_us, self._tenure = source.earliest_us, source.meter
@@ -115,36 +130,43 @@ class ClusterReader:
         while (meter := self._current()) and (now := source.now()):
             from_us, rules = meter.watermark_us, source.rules
             to_us = min(now.low_us, from_us + steps * wait_us)
+            if at_us := meter.checks_at_us:
+                query = ups_of(self._options.by, source.link.cluster, self._labels)
+                lookback = f"{LOOKBACK_US // SECOND_US}s"  # VictoriaMetrics takes it from `step`.
+                listed = await self._ask(query, at_us, lookback_delta=lookback, step=lookback)
+                meter.note_listed(listed, at_us)
             answer = await self._fetch(rules, (meter.asks_from_us, to_us))
             if meter is not self._current():
                 return
             self._send(meter, meter.take(answer, rules, source.stamps(), to_us))
             if to_us == now.low_us:
-                return source.say(_LAGS if meter.newest_us < to_us - wait_us else "")
+                late = ["this cluster's metrics"] * (meter.newest_us < to_us - wait_us)
+                late += sorted(each.name for each in meter.overdue(2).values())
+                return source.say(_LAGS.format(late[0]) if late else "")
             steps = 3 if meter.watermark_us > from_us else 2 * steps
 
     def _send(self, meter: ClusterMeter, settled: Settled) -> None:
-        self._source.send_central(settled, meter.newest_us, meter)
+        self._source.send_central(settled, meter.newest_us, meter.state())
 
     async def _fetch(self, rules: Rules, span: Span) -> list[Stored]:
         """The range is longer than the span, since Prometheus 3 leaves out its start, and 2 does not."""
         found, seconds = [], (span[1] - span[0]) // SECOND_US + 2
         for selector in selectors_for(rules, self._options.by, self._source.link.cluster, self._labels):
-            fields = {"query": f"{selector}[{seconds}s]", "time": f"{span[1] // 1000 / 1000:.3f}"}
-            async with self._turns:
-                asked = self._source.now()
-                answer = await self._store.ask("query", fields, Matrix)
-            if answer.warnings:
-                raise UnavailableError(f"Prometheus may have left something out: {answer.warnings[0]}")
-            if answer.second and asked and (now := self._source.now()):
-                earliest_us, latest_us = (
-                    asked.low_us - SECOND_US - CLOCK_SLACK_US,
-                    now.high_us + CLOCK_SLACK_US,
-                )
-                if not earliest_us <= answer.second * SECOND_US <= latest_us:
-                    raise UnavailableError(
-                        f"Prometheus's clock is over {format_duration(CLOCK_SLACK_US)} off the fleet's, "
-                        "so its samples cannot be placed in blocks. Set it right."
-                    )
-            found += answer.data.result
+            found += await self._ask(f"{selector}[{seconds}s]", span[1])
         return found
+
+    async def _ask(self, query: str, at_us: int, **fields: str) -> list[Stored]:
+        fields |= {"query": query, "time": f"{at_us // 1000 / 1000:.3f}"}
+        async with self._turns:
+            asked = self._source.now()
+            answer = await self._store.ask("query", fields, Matrix)
+        if answer.warnings:
+            raise UnavailableError(f"Prometheus may have left something out: {answer.warnings[0]}")
+        if answer.second and asked and (now := self._source.now()):
+            earliest_us, latest_us = asked.low_us - SECOND_US - CLOCK_SLACK_US, now.high_us + CLOCK_SLACK_US
+            if not earliest_us <= answer.second * SECOND_US <= latest_us:
+                raise UnavailableError(
+                    f"Prometheus's clock is over {format_duration(CLOCK_SLACK_US)} off the fleet's, "
+                    "so its samples cannot be placed in blocks. Set it right."
+                )
+        return answer.data.result

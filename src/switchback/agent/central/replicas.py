@@ -9,12 +9,12 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from switchback.agent.central.stored import Process, Stored, process_of
+from switchback.agent.central.stored import Address, Stored, address_of
 from switchback.agent.series.points import Series
 
 Copies = dict[str, Stored]
 """By replica."""
-_Group = tuple[Process, frozenset[str]]
+_Group = tuple[Address, frozenset[str]]
 
 
 class _Turn(NamedTuple):
@@ -30,7 +30,7 @@ class Replicas:
     def merged(self, found: dict[Series, Copies]) -> Iterator[Stored]:
         groups = defaultdict[_Group, list[Copies]](list)
         for series, copies in found.items():
-            groups[process_of(series), frozenset(copies)].append(copies)
+            groups[address_of(series), frozenset(copies)].append(copies)
         self._turns = {group: _turns(self._turns.get(group), its) for group, its in groups.items()}
         return (_joined(each, self._turns[group]) for group, its in groups.items() for each in its)
 

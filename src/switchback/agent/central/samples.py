@@ -4,20 +4,24 @@ Prometheus leaves its staleness markers out of a range, and VictoriaMetrics give
 sample. Remote write delivers a classic histogram's parts separately, so a time counts once it has them all.
 """
 
+import contextlib
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from enum import IntEnum
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
 
 from switchback.agent.central.replicas import Copies, Replicas
-from switchback.agent.central.scraped_twice import NO_TARGETS, TARGETS, scraped_twice
+from switchback.agent.central.scraped_twice import NO_TARGETS, TARGETS, Alike, scraped_twice
 from switchback.agent.central.stored import NativeSample, Stored
-from switchback.agent.series.exposition import counts_by_bucket
-from switchback.agent.series.points import Bucket, Page, Point, Series
+from switchback.agent.series.exposition import START, counts_by_bucket
+from switchback.agent.series.points import Bucket, Point, Series
 from switchback.agent.series.rules import Rules
+from switchback.agent.series.servers import UP_NAME
 from switchback.errors import InputError
 from switchback.schedule.selectors import NAME_LABEL, plain_name
 
@@ -30,41 +34,33 @@ class _Histogram(msgspec.Struct, gc=False):
     buckets: list[tuple[int, str, str, str]] = []
 
 
+class Kind(IntEnum):
+    COUNTER = 0
+    """Or a histogram."""
+    GAUGE = 1
+    SIGN = 2
+    """Of a process's life: its `up`, its start time, or the `NAME_up` of a server behind it."""
+
+
+class Key(NamedTuple):
+    kind: Kind
+    series: Series
+
+
 class Timeline(NamedTuple):
     """Of one series in one answer."""
 
     points: list[Point]
     """Those that are new, in order, each with its `end_us`."""
-    stored: Stored
-    """Any of its parts."""
-    is_histogram: bool = False
-
-    @property
-    def latest(self) -> Point:
-        """An empty one if none is new."""
-        return self.points[-1] if self.points else Point(0, {} if self.is_histogram else None)
-
-    @property
-    def times_us(self) -> list[int]:
-        """Of all its samples, new or not."""
-        floats = [each.time_s for each in self.stored.values if each.value != "NaN"]
-        return [_us(each) for each in floats or [each.time_s for each in self.stored.histograms]]
+    replica: str = ""
 
 
 @dataclass
 class Window:
-    counters: dict[Series, Timeline] = field(default_factory=dict)
-    """With histograms."""
-    gauges: dict[Series, Timeline] = field(default_factory=dict)
+    timelines: dict[Key, Timeline] = field(default_factory=dict)
     newest_us: int = 0
     refused: dict[str, str] = field(default_factory=dict)
     """The metrics that lack series which may be copies, each with what to do."""
-
-    def page(self) -> Page:
-        points, levels = (
-            [(series, each.latest) for series, each in its.items()] for its in (self.counters, self.gauges)
-        )
-        return Page(points, levels)
 
 
 class _Identity(NamedTuple):
@@ -91,44 +87,64 @@ class Samples:
         self._sizes = defaultdict[str, set[int]](set)
 
     def window(
-        self, answer: Iterable[Stored], rules: Rules, taken_us: Callable[[Series, bool], int], whole_us: int
+        self, answer: Iterable[Stored], rules: Rules, taken_us: Callable[[Key], int], whole_us: int
     ) -> Window:
-        """`taken_us` says after when a counter, or a gauge, is new. The store has all before `whole_us`."""
-        try:
-            return self._window(answer, rules, taken_us, whole_us)
-        except (ValueError, OverflowError, msgspec.MsgspecError) as error:
-            raise InputError("Prometheus's answer has a sample or a label that cannot be read.") from error
+        """`taken_us` says after when a sample is new. The store has all before `whole_us`."""
+        with _readable():
+            found = [(self._identities[bytes(each.metric)], each) for each in self._once_each(answer)]
+            return self._window([each for each in found if each[1].samples], rules, taken_us, whole_us)
+
+    def series_of(self, answer: Iterable[Stored]) -> set[Series]:
+        with _readable():
+            return {_identity(bytes(each.metric), self._replica_label).own for each in answer}
 
     def _window(
-        self, answer: Iterable[Stored], rules: Rules, taken_us: Callable[[Series, bool], int], whole_us: int
+        self,
+        found: list[tuple[_Identity, Stored]],
+        rules: Rules,
+        taken_us: Callable[[Key], int],
+        whole_us: int,
     ) -> Window:
-        window, families, newest_s = Window(), defaultdict[Series, Parts](dict), 0.0
-        found = [(self._identities[bytes(each.metric)], each) for each in self._once_each(answer)]
-        refused = self._may_be_copies([(identity.own, stored) for identity, stored in found])
-        for (own, family, part, _), stored in found:
-            if not (samples := stored.samples):
-                continue
-            newest_s = max(newest_s, samples[-1].time_s)
-            if refused and (why := refused.get(own)):
-                window.refused |= dict.fromkeys(_metrics_of(own, family, rules), why)
-                continue
-            families[family][part] = stored
-            if own.name in rules.gauges and rules.gauge_uses(own):
-                new = _new(stored, taken_us(own, True))
-                window.gauges[own] = Timeline([Point(value, end_us=at_us) for at_us, value in new], stored)
+        window, families = Window(), defaultdict[Series, Parts](dict)
+        window.newest_us = _us(max((stored.samples[-1].time_s for _, stored in found), default=0))
+        refused = self._may_be_copies(found, rules, window)
+        for (own, family, part, copy), stored in found:
+            kinds = [Kind.SIGN] * _is_sign(own.name)
+            if own not in refused:
+                families[family][part] = stored
+                kinds += [Kind.GAUGE] * (own.name in rules.gauges)
+            for key in (Key(kind, own) for kind in kinds):
+                points = [Point(value, end_us=at_us) for at_us, value in _new(stored, taken_us(key))]
+                window.timelines[key] = Timeline(points, copy[1] if copy else "")
         for family, parts in families.items():
             for series, its in _counters(family, parts, rules, families, whole_us):
-                after_us = taken_us(series, False)
-                if rules.uses(series) and ("" in its or self._has_all_parts(series.name, its, whole_us)):
-                    first = next(iter(its.values()))
-                    is_histogram = "" not in its or bool(first.histograms)
-                    window.counters[series] = Timeline(_points(its, after_us), first, is_histogram)
-        window.newest_us = _us(newest_s)
+                if series.name in rules.counters and (
+                    "" in its or self._has_all_parts(series.name, its, whole_us)
+                ):
+                    key = Key(Kind.COUNTER, series)
+                    window.timelines[key] = Timeline(_points(its, taken_us(key)))
         return window
 
-    def _may_be_copies(self, found: list[tuple[Series, Stored]]) -> dict[Series, str]:
-        self._can_find_copies = self._can_find_copies or any(series.name in TARGETS for series, _ in found)
-        return scraped_twice(found) if self._can_find_copies else {series: NO_TARGETS for series, _ in found}
+    def _may_be_copies(
+        self, found: list[tuple[_Identity, Stored]], rules: Rules, window: Window
+    ) -> set[Series]:
+        """Those of which one metric would read several. That metric is then `refused` in the window."""
+        series = [(identity.own, stored) for identity, stored in found]
+        self._can_find_copies = self._can_find_copies or any(own.name in TARGETS for own, _ in series)
+        groups = (
+            list(scraped_twice(series))
+            if self._can_find_copies
+            else [Alike([own for own, _ in series], NO_TARGETS)]
+        )
+        families, refused = {each.own: each.family for each, _ in found if groups}, set[Series]()
+        for alike, why in groups:
+            metrics = {own: _metrics_of(own, families[own], rules) for own in alike}
+            readers = Counter(metric for its in metrics.values() for metric in its)
+            doubled = {metric for metric, count in readers.items() if count > self._can_find_copies}
+            for own in (own for own, its in metrics.items() if its & doubled):
+                window.refused |= dict.fromkeys(metrics[own], why)
+                refused.add(own)
+        return refused
 
     def _once_each(self, answer: Iterable[Stored]) -> Iterator[Stored]:
         known, self._identities = self._identities, {}
@@ -148,6 +164,19 @@ class Samples:
         if any(each.values and _us(each.values[0].time_s) <= whole_us for each in parts.values()):
             self._sizes[name].add(len(parts))
         return len(parts) in self._sizes[name] or any(isinstance(part, tuple) for part in parts)
+
+
+@contextlib.contextmanager
+def _readable() -> Iterator[None]:
+    try:
+        yield
+    except (ValueError, OverflowError, msgspec.MsgspecError) as error:
+        raise InputError("Prometheus's answer has a sample or a label that cannot be read.") from error
+
+
+@lru_cache(4096)
+def _is_sign(name: str) -> bool:
+    return name == START or bool(UP_NAME.fullmatch(name))
 
 
 def _metrics_of(own: Series, family: Series, rules: Rules) -> set[str]:

@@ -21,12 +21,19 @@ _TIMEOUT_S = 130
 _WHOLE_AND_FRESH = {"deny_partial_response": "1", "nocache": "1", "partial_response": "false"}
 """The first two are VictoriaMetrics', and the last is Thanos's. Prometheus ignores them."""
 
+ANY_PART = {"deny_partial_response": "0", "partial_response": "true"}
+"""Fields that undo those."""
+
 _REDIRECTS = (
     "Prometheus's address redirects, which is not followed, since its credentials are for that address "
     "alone. Give the URL that it leads to, or renew the sign-in."
 )
 
 Data = TypeVar("Data")
+
+
+class QueryRefusedError(InputError):
+    """By a store that was reached. Thanos and VictoriaMetrics also refuse so when a part of them fails."""
 
 
 class Answer(msgspec.Struct, Generic[Data]):
@@ -69,6 +76,8 @@ class Store:
                 warnings = (envelope.warnings or []) + ["the answer is partial"] * envelope.is_partial
                 return Answer(msgspec.json.decode(envelope.data, type=kind), warnings, second)
             problem = f"Prometheus refused the query: {envelope.error[:200]} ({fields.get('query', path)})"
+            if status == 422:
+                raise QueryRefusedError(problem)
         except (msgspec.MsgspecError, UnicodeDecodeError):
             fix = "Give the URL that comes before /api/v1."
             fix = f"Set ${TOKEN}, or ${HEADERS}." if status in (401, 403) else fix * (status < 429)

@@ -1,14 +1,17 @@
 """A store's answer, as it comes."""
 
+from functools import lru_cache
+
 import msgspec
 
-from switchback.agent.series.points import Series
+from switchback.agent.series.points import MAX_SERIES, Series
 
-Process = tuple[str, str]
+Address = tuple[str, str]
 """A job and an instance."""
 
 
-def process_of(series: Series) -> Process:
+@lru_cache(2 * MAX_SERIES)
+def address_of(series: Series) -> Address:
     labels = dict(series.labels)
     return labels.get("job", ""), labels.get("instance", "")
 

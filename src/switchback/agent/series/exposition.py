@@ -195,7 +195,7 @@ def parse_exposition(body: bytes, rules: Rules, openmetrics: bool = False) -> Pa
             page.refused[series] = "has two series with the same labels"
         if at_us and part != "_created":
             samples.times_us[series] = int(at_us)
-    starts_us = {series: _time_us(point.total) for series, point in levels.items() if series.name == START}
+    starts_us = {series: time_us_of(point.total) for series, point in levels.items() if series.name == START}
     page.started_us = max(starts_us.values(), default=0)
     for each, at_us in starts_us.items():
         if process_of(each, end_us := levels[each].end_us):
@@ -286,7 +286,7 @@ def _assemble(samples: _Samples, page: Page) -> None:
     for series, time_s in created.items():
         for each in series, _series(series.name + _TOTAL, series.labels):
             if each in points:
-                points[each].start_us = _time_us(time_s)
+                points[each].start_us = time_us_of(time_s)
     for series, point in points.items():
         if point.buckets is None and not 0 <= point.total < _MOST:
             page.refused[series] = "has a value that no counter can have"
@@ -349,5 +349,5 @@ def _as_wanted(page: Page, types: dict[str, str], rules: Rules) -> None:
     page.refused |= {each: why for series, why in page.refused.items() for each in renamed(series)}
 
 
-def _time_us(seconds: float) -> int:
+def time_us_of(seconds: float) -> int:
     return int(seconds * 1e6) if 0 < seconds < _MOST_SECONDS else 0

@@ -27,7 +27,7 @@ from switchback.agent.series.spread import Spread
 from switchback.agent.series.stamps import Stamps
 from switchback.clock import SECOND_US
 from switchback.spans import Span
-from switchback.wire.batch import Rows
+from switchback.wire.batch import Death, Rows
 from switchback.wire.limits import MAX_LABEL_CHARACTERS
 from switchback.wire.series import MAX_PROBLEM_CHARACTERS, MAX_UNCERTAIN, SourceProblem, Uncertain, Vanishing
 from switchback.wire.stamp import Stamp, Status
@@ -54,6 +54,8 @@ class Settled:
     unread: list[Span] = field(default_factory=list)
     uncertain: list[Uncertain] = field(default_factory=list)
     vanished: list[Vanishing] = field(default_factory=list)
+    deaths: list[Death] = field(default_factory=list)
+    """These two are of processes in a central store, in fleet time."""
 
 
 class RowMaker:

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache, partial, reduce
 from itertools import groupby
 from operator import attrgetter
@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Literal
 from switchback.agent.series.meter import Meter
 from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import MEMORY, Reading
-from switchback.agent.series.row_maker import Part, RowMaker, Settled
+from switchback.agent.series.row_maker import Part, Settled
 from switchback.agent.series.rules import UNLISTED, Rules
 from switchback.agent.series.stamps import Stamps, blocks_at
 from switchback.agent.series.unscheduled import scheduled_until_us, unscheduled
@@ -29,7 +29,7 @@ from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US
 from switchback.spans import Span, Spans, minus, union
 from switchback.timing import NEWBORN_WAIT_US
-from switchback.wire.batch import Rows
+from switchback.wire.batch import Death, Rows
 from switchback.wire.limits import MAX_GROUPS, MAX_METRICS
 from switchback.wire.messages import ExperimentGrant, Grant
 from switchback.wire.series import (
@@ -103,7 +103,7 @@ class Source(AgentStream):
         self.away_from_us = 0
         """When the last stream of this OTLP port ended, if it has had one."""
         self._takes_deltas = self._may_be_another = False
-        self.central_problems: Callable[[], Iterable[SourceProblem]] | None = None
+        self.central: SourceState | None = None
         """Set if it stands for a whole cluster in a central store."""
 
     @property
@@ -279,11 +279,18 @@ class Source(AgentStream):
     def _settling(self, meter: Meter, *, final: bool) -> Callable[[], Settled]:
         return partial(meter.settle, self.stamps(), self.earliest_us, final)
 
-    def send_central(self, settled: Settled, read_us: int, maker: RowMaker) -> None:
+    def send_central(self, settled: Settled, read_us: int, state: SourceState) -> None:
         """Each span goes by itself. A report joins its spans, and these are of different processes."""
         assert self.meter
         self.meter.complete_us, self.meter.increases.read_us = settled.watermark_us, read_us
-        self.meter.units, self.meter.lacks = maker.units, maker.lacks
+        self.central, self.meter.units, self.meter.lacks = state, state.units, state.lacks
+        offset_us = self.spool.progress.offset_us or 0
+        self.spool.note_deaths(
+            *(
+                Death(d.node, d.alive_us - offset_us, d.dead_us and d.dead_us - offset_us)
+                for d in settled.deaths
+            )
+        )
         for _, spans in groupby(settled.uncertain, attrgetter("from_us", "to_us")):
             self._report(self._watermark_us, uncertain=list(spans))
         for at in range(0, len(settled.vanished), MAX_GROUPS):
@@ -368,7 +375,7 @@ class Source(AgentStream):
             self._report(self._watermark_us, [(from_us or self._born_us, now.high_us)])
 
     def end(self, ending: Ending) -> None:
-        if self.spool.origin.role == "source":
+        if self.spool.origin.role == "source" and not self.central:
             self._settle_last()
             self._give_up_claim()
         if not (self.meter and (now := self.now())):
@@ -448,7 +455,7 @@ class Source(AgentStream):
             else []
         )
         problems += self.meter.problems() if self.meter else ()
-        problems += self.central_problems() if self.central_problems else ()
+        problems += self.central.problems if self.central else ()
         told, self._told = (
             self._told,
             SourceState(
@@ -459,7 +466,7 @@ class Source(AgentStream):
                 takes_deltas_for=self._sources.agent if self._takes_deltas else "",
                 units=self.meter.units[:MAX_METRICS] if self.meter else (),
                 lacks=self.meter.lacks[:MAX_METRICS] if self.meter else (),
-                central=self.central_problems is not None,
+                central=self.central is not None,
             ),
         )
         for each in set(self._told.problems) - set(told.problems):

@@ -1,0 +1,48 @@
+"""Which of the processes that left a store were replaced, by the rule of `series.turnover`. No I/O.
+
+A store shows an end later than an arrival, so both wait for the watermark, and are then taken in order.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from operator import attrgetter
+from typing import NamedTuple
+
+from switchback.agent.series.stamps import Stamps
+from switchback.agent.series.turnover import REPLACED_WITHIN_US, Turnover
+from switchback.wire.batch import Death
+from switchback.wire.series import Vanishing
+
+
+class _Change(NamedTuple):
+    job: str
+    at_us: int
+    arrives: bool
+    if_replaced: Death | Vanishing | None = None
+
+
+class Replacements:
+    def __init__(self) -> None:
+        self._waiting: list[_Change] = []
+        self._unreplaced: list[_Change] = []
+        self._turnovers = defaultdict[str, Turnover](Turnover)
+
+    def note_arrival(self, job: str, at_us: int) -> None:
+        self._waiting.append(_Change(job, at_us, True))
+
+    def note_end(self, job: str, at_us: int, if_replaced: Death | Vanishing | None) -> None:
+        self._waiting.append(_Change(job, at_us, False, if_replaced))
+
+    def settle(self, to_us: int, stamps: Stamps) -> Iterator[Death | Vanishing]:
+        """A process and its replacement are in one block, so that block is still open."""
+        due = sorted((each for each in self._waiting if each.at_us < to_us), key=attrgetter("at_us"))
+        self._waiting = [each for each in self._waiting if each.at_us >= to_us]
+        for change in due:
+            job, at_us, arrives, _ = change
+            self._unreplaced += [] if arrives else [change]
+            paired_us = self._turnovers[job].pair(at_us, stamps.blocks_at(at_us), arrives=arrives)
+            ended = job, paired_us if arrives else at_us
+            if paired_us and (gone := next((each for each in self._unreplaced if each[:2] == ended), None)):
+                self._unreplaced.remove(gone)
+                yield from filter(None, [gone.if_replaced])
+        self._unreplaced = [each for each in self._unreplaced if each.at_us >= to_us - REPLACED_WITHIN_US]
