@@ -48,7 +48,7 @@ This is the present state of each. Paths are under tests/, or else under verific
 
 | Test | It demanded | Why that was wrong |
 |---|---|---|
-| simulation/checkers/counting.py | That no row from a true clock is excluded as `clock` | A round trip does not show on which leg it was slow. A true clock behind an even link gets the same bytes as a clock that is off behind an uneven one, and including both [counted 758 rows of the washout](bugs/slow-link-misdates-rows.md). `_is_vague` allows only rows within that error of a kept window's end. That one experiment's edge excludes another's rows is a fault, with `test_short_blocks_cost_a_far_node_nothing_in_the_middle_of_a_neighbour_s_long_block`. |
+| simulation/checkers/counting.py | That no row from a true clock is excluded as `clock` | A round trip does not show on which leg it was slow. A true clock behind an even link gets the same bytes as a clock that is off behind an uneven one, and including both [counted 758 rows of the washout](bugs/slow-link-misdates-rows.md). `_is_vague` allows only rows within that error of a kept window's end. That one experiment's edge excludes another's rows is a fault, which is fixed: see `tests/node/test_short_neighbour.py`. |
 | agent/test_cut_off_primary | Exclusion after a primary has closed its connections | Those are [the bytes of a crash](bugs/cut-off-primary-serves-on.md). For a primary that falls silent, exclusion is demanded again. |
 | node/test_app_servers, for Granian | That a starting worker obeys SIGTERM | uvloop [loses it without the SDK too](bugs/granian-lost-sigterm.md). |
 | agent/test_overlapping_agents | That the cache is on treatment whenever the staying agent is killed | That agent sets control for a moment, as the manual says. A kill then leaves nothing to name. The check of halts kills running agents at any moment. |

@@ -12,6 +12,9 @@ servers:
   processes: 2
   # Each server takes its node's zone, on Kubernetes 1.35 or later. With only two zones, writes then need both.
   readZones: true
+  # Turn this on unless the namespace enforces Pod Security, which forbids it. The runtime's seccomp profile then lets a
+  # server limit its etcd's sockets, so that etcd keeps its quorum while a firewall drops calls in one direction.
+  allowPtrace: false
   storage: 500Gi
   storageClass: ""
   resources:

@@ -11,14 +11,14 @@
 | After | Why the note stops nobody |
 |---|---|
 | A restore, or an empty start | It names another history. |
-| `recover` | Members that take part overwrite it. It does not count beside a disk that was left behind. If that disk is emptied, and first returns in a restart of all, `recover` may be needed again. |
+| `recover` | Members that take part overwrite it. It names the last recovery that its member had applied, and does not count once a log has a later one, even if its disk was emptied. |
 | A return to 0.6.0, whose histories share an id | It is the file `had-data`, which that release overwrites. |
 
 At first a note counted only beside its own disk. A model tester of the fix emptied that disk and rolled another machine back, and a halt was undone in silence.
 
 We had thought of a revision, as with SQLite. But that can be read only from a quorum, by when the members have voted.
 
-**Cost.** One call for etcd's status and one unsynced write of 28 bytes, each second on each member.
+**Cost.** Two local calls to etcd and one unsynced write of 40 bytes, each second on each member.
 
 **What is left.** Copies from the last second pass. So do all copies if the notes go back with them, or are lost. The chart keeps them in memory for three servers or more. A second claim for each pod would mend that, but Kubernetes refuses to change the claims of a StatefulSet, so `helm upgrade` would fail. We did not build it.
 

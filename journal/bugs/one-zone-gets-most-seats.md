@@ -1,4 +1,4 @@
-# One of three zones can get most of etcd's seats (open)
+# One of three zones can get most of etcd's seats
 
 ## Found by
 
@@ -14,10 +14,10 @@ Seats are dealt when the bundles are made, before such zones are known.
 
 ## Fix
 
-None yet. Giving the zones to `switchback kubernetes --zones` avoids it. A fix needs launchers that agree to move seats without new bundles. But `wait`, `recover` and `remove` take the seats from the install's folder, and would all have to change with them.
+With over three servers, `switchback kubernetes` is refused until it is told the pods' zones, or that there are none. Servers that run in other zones than their bundles say can still gather the seats, and `wait` and `status` say so. To mend that by itself needs launchers that agree to move seats without new bundles. But `wait`, `recover` and `remove` take the seats from the install's folder, and would all have to change with them.
 
 The chart cannot prevent it either. A hard spread would leave pods pending on nodes with no zone, and it has the soft one already. Neither way was built.
 
 ## Test
 
-`test_pods_that_take_their_zones_from_their_nodes_can_lose_any_one_of_three` in `tests/deploy/test_tolerance.py` is expected to fail.
+`test_over_three_pods_must_be_given_their_zones_and_can_then_lose_any_one_of_three`.

@@ -12,6 +12,7 @@ it took writes again within 3 s. The simulator has no such etcd, and there the s
 to 5 s. That also ends the blocked write which held up [vacating a seat](../vacant-seats.md). Restarting a member was not built, since it would wait for launchers that it cannot call.
 Nor was a proxy, which would put Python in every commit.
 
-**What is left.** That call needs Linux 5.6, and a container's seccomp profile may forbid it. The launcher then logs so, and both faults remain. A ring that drops every packet is another matter, since no two servers can then talk at all.
+**What is left.** That call needs Linux 5.6, and a container's seccomp profile may forbid it. The launcher then logs so, and both faults remain. Docker's default profile allows it with `SYS_PTRACE`, which the chart adds under `servers.allowPtrace`.
+That is off by default, since Pod Security's baseline refuses such a pod. It has not been run under a real container runtime. To inject the call with `ptrace` needs no capability, but code for each processor, and was not built. A ring that drops every packet is another matter, since no two servers can then talk at all.
 
 **Test.** `test_etcd_takes_writes_though_each_server_cannot_call_the_next`. `test_etcd_outlasts_a_ring_in_a_container` and `test_etcd_commits_while_a_seat_is_vacated_in_a_container` are expected to fail.

@@ -30,3 +30,10 @@ def test_a_lone_server_s_notes_outlast_its_pod(count):
     (kind,) = re.findall(r"- name: work\n +(\w+)", text)
     assert kind == ("persistentVolumeClaim" if count == 1 else "emptyDir")
     assert text.count("ame: sb-work") == (2 if count == 1 else 0)
+
+
+def test_only_the_servers_get_a_capability_and_only_if_it_is_allowed():
+    agent = "--set=agents.a.args={--cluster,a}"
+    assert "SYS_PTRACE" not in render(agent).stdout
+    text = render(agent, "--set=servers.allowPtrace=true").stdout
+    assert text.count("capabilities: {drop: [ALL], add: [SYS_PTRACE]}") == 1 < text.count("capabilities")

@@ -3,8 +3,7 @@
 import pytest
 
 from switchback.api.status import ServerStatus, Storage
-from switchback.deploy.kubernetes import servers_of
-from switchback.deploy.zones import seated
+from switchback.deploy.install import Install
 from switchback.wording.concerns import of_servers
 from switchback.wording.tolerance import tolerance_now
 
@@ -84,12 +83,16 @@ def test_one_zone_of_two_is_not_said_to_carry_on():
     assert "carry on" in next(of_servers(servers_in("aacbb", (3, 4)))).text
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Seats are dealt before pods learn their zones."
-)
-def test_pods_that_take_their_zones_from_their_nodes_can_lose_any_one_of_three():
-    pods = servers_of("switchback", "lab", 5)
-    assert said("aaabc", map(pods.index, seated(pods))).loss == "zone"
+def test_over_three_pods_must_be_given_their_zones_and_can_then_lose_any_one_of_three(tmp_path, cli):
+    def make(folder, *options):
+        return cli("kubernetes", tmp_path / folder, "--namespace=lab", "--servers=5", *options, check=False)
+
+    assert "--no-zones" in make("a").stderr and not (tmp_path / "a").exists()
+    assert [make(*each).returncode for each in (("a", "--zones=a,a,a,b,c"), ("a",), ("b", "--no-zones"))] == [
+        0
+    ] * 3
+    pods = Install(tmp_path / "a").manifest().servers
+    assert said("aaabc", [number for number, pod in enumerate(pods) if pod.etcd]).loss == "zone"
 
 
 REGIONS = [f"{region}/{zone}" for zone in "abc" for region in ("ap", "eu", "us")]

@@ -188,11 +188,22 @@ def test_a_note_of_what_an_operator_gave_up_stops_nobody(other):
     assert obstacle("a", seen, "abc", None) is None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A note does not say which recovery it followed."
-)
 def test_a_note_beside_an_emptied_disk_that_recover_left_out_stops_nobody():
-    test_a_note_of_what_an_operator_gave_up_stops_nobody(noting(EMPTY, AHEAD))
+    test_a_note_of_what_an_operator_gave_up_stops_nobody(Report(noted=CommitNote(7, AHEAD, 0)))
+
+
+@pytest.mark.parametrize("recovery", [6, 9, None])
+def test_a_note_that_may_be_from_since_the_last_recover_still_counts(recovery):
+    seen = dict.fromkeys("ab", noting(COMMITTED, applied=Landmarks(5, recovery=6)))
+    assert (
+        obstacle("a", seen | {"c": Report(noted=CommitNote(7, AHEAD, recovery))}, "abc", None) == OLDER_COPY
+    )
+
+
+def test_a_note_s_recovery_is_not_read_after_an_earlier_release_has_rewritten_the_rest(tmp_path):
+    for note in CommitNote(7, OLD, 6), CommitNote(7, AHEAD), CommitNote(7, AHEAD, 0):
+        write_note(tmp_path / "had-data", note)
+        assert read_note(tmp_path / "had-data") == note
 
 
 def test_a_note_is_read_only_if_it_is_whole(tmp_path):

@@ -28,7 +28,7 @@ image: {{ printf "%s:%v" (required "Set image.repository to where you pushed the
 securityContext:
   readOnlyRootFilesystem: true
   allowPrivilegeEscalation: false
-  capabilities: {drop: [ALL]}
+  capabilities: {drop: [ALL]{{ if .own.allowPtrace }}, add: [SYS_PTRACE]{{ end }}}
 resources: {{ toJson .own.resources }}
 {{- end }}
 

@@ -110,20 +110,37 @@ def bundle(folder: Path, servers: tuple[str, ...], s3: Bucket | None, trust: str
 @click.option("--release", default="switchback", show_default=True, help="The Helm release's name.")
 @click.option("--servers", default=3, show_default=True, help="As `servers.count` in the chart's values.")
 @zones_option
+@click.option("--no-zones", is_flag=True, help="The pods are in one zone, or in none.")
 @s3_option
 @trust_option
 def kubernetes(
-    folder: Path, namespace: str, release: str, servers: int, zones: list[str], s3: Bucket | None, trust: str
+    folder: Path,
+    namespace: str,
+    release: str,
+    servers: int,
+    zones: list[str],
+    no_zones: bool,
+    s3: Bucket | None,
+    trust: str,
 ) -> None:
     """Make an install for the Helm chart, and print its Secrets for `kubectl apply -f -`.
 
-    --zones says where the pods are, in their order. It deals etcd's seats by that.
+    --zones says where the pods are, in their order. It deals etcd's seats by that. With over three servers,
+    give that or --no-zones.
     """
     check_count(servers)
     install, wanted = Install(folder), dealt(servers_of(release, namespace, servers), zones)
     if install.manifest_file.exists() and install.manifest().servers[0].host != wanted[0].host:
         raise InputError(
             f"{folder} is the install of {install.manifest().servers[0].host}. Name a new folder."
+        )
+    has_zones = bool(zones or (install.manifest_file.exists() and install.manifest().servers[0].zone))
+    if has_zones and no_zones:
+        raise InputError("These servers have zones, so leave out --no-zones.")
+    if servers > 3 and not (has_zones or no_zones):
+        raise InputError(
+            "Only some of these servers get etcd's seats, and if most of those are in one zone, its loss "
+            "stops all writes. Give every pod's zone in order, as in --zones a,b,c,a,b, or give --no-zones."
         )
     make_bundles(install, wanted, s3 and fitted(s3), trust)
     write_secret(install.folder / FORWARDED_CONFIG, forwarded_config(install))

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import re
 import time
+from base64 import b64decode
 from collections.abc import AsyncIterator
 from contextlib import closing, suppress
 from typing import Any
@@ -98,6 +99,12 @@ class EtcdAdmin:
         """See `landmarks`."""
         date = f"{time.time_ns() // 1000:016x}"
         await self.call(via, "kv/put", key=launcher_key(f"{RECOVERED}{date}/{date}"))
+
+    async def last_recovery(self, member: Server) -> int:
+        """The date of the latest that it has applied, or 0."""
+        key, end = launcher_key(RECOVERED), launcher_key(RECOVERED + "~")
+        found = await self.call(member, "kv/range", key=key, range_end=end, serializable=True)
+        return max((int(b64decode(each["key"])[-16:], 16) for each in found.get("kvs", ())), default=0)
 
     async def mark_removed(self, via: Server, name: str) -> None:
         await self.call(via, "kv/put", key=launcher_key(f"removed/{name}"))

@@ -21,14 +21,17 @@ class CommitNote(msgspec.Struct, frozen=True):
     history: int
     position: tuple[int, int]
     """A term and an index."""
+    recovery: int | None = None
+    """The date of the last `recover` before it, or 0. An earlier release does not say."""
 
 
 def read_note(file: Path) -> CommitNote | None:
     """None if it is absent or damaged."""
     with suppress(OSError, struct.error):
         history, term, index = _FIELDS.unpack_from(data := file.read_bytes())
-        if data.startswith(_encoded(note := CommitNote(history, (term, index)))):
-            return note
+        for recovery in int.from_bytes(data[_FIELDS.size + 4 :][:8]), None:
+            if data.startswith(_encoded(note := CommitNote(history, (term, index), recovery))):
+                return note
     return None
 
 
@@ -42,5 +45,9 @@ def write_note(file: Path, note: CommitNote) -> None:
 
 
 def _encoded(note: CommitNote) -> bytes:
+    """An earlier release reads and rewrites only the first part, so the second's checksum covers both."""
     fields = _FIELDS.pack(note.history, *note.position)
-    return fields + crc32(fields).to_bytes(4)
+    if note.recovery is None:
+        return fields + crc32(fields).to_bytes(4)
+    recovery = note.recovery.to_bytes(8)
+    return fields + crc32(fields).to_bytes(4) + recovery + crc32(fields + recovery).to_bytes(4)

@@ -400,10 +400,11 @@ class Guard:
 
     async def _note(self) -> None:
         """etcd gives the term of the last entry that it has applied."""
-        with suppress(UnavailableError):
+        with suppress(UnavailableError, ValueError):  # A damaged key has no date.
             status = await self._admin.status(self._me)
             position = int(status["raftTerm"]), int(status["raftAppliedIndex"])
-            note = CommitNote(int(status["header"]["cluster_id"]), position)
+            recovery = await self._admin.last_recovery(self._me)
+            note = CommitNote(int(status["header"]["cluster_id"]), position, recovery)
             await asyncio.to_thread(write_note, self._bundle.had_data_file, note)
 
     async def _compare(

@@ -241,7 +241,10 @@ def _loss(reports: Mapping[str, Report], voters: Collection[str]) -> str | None:
     """Why a commit may be in none of the logs. Only voters count as emptied: others may never have run."""
     freshest = max(report.position for report in reports.values() if not report.damaged)
     histories = {report.disk.cluster_id for report in reports.values() if report.disk}
+    recovery = max((report.applied.recovery for report in reports.values() if report.applied), default=0)
     notes = [report.noted for report in reports.values() if report.noted]
+    # What an earlier note has beyond these logs is what `recover` gave up.
+    notes = [note for note in notes if note.recovery is None or note.recovery >= recovery]
     if any(note.history in histories and note.position > freshest for note in notes):
         return OLDER_COPY
     emptied = sorted(name for name in voters if name in reports and not reports[name].disk)
