@@ -1,4 +1,4 @@
-# Open: an upgrade from 0.5.0 gives OTLP sources other names
+# An upgrade from 0.5.0 gives OTLP sources other names
 
 **Found by** a model tester of upkeep.
 
@@ -6,6 +6,10 @@
 
 **Cause.** 0.5.0 named a source by its whole resource, and later releases by its service and id. Only a source of the same name cuts such a span short.
 
-**Not fixed.** To end the span when the agent returns would leave the time until each app's next export unnamed, in every release. To know both names would be code for an old program alone. Names have not changed since 0.6.0.
+**Fix.** A running program may be one release old at most. Servers tell an older agent by the number of fields in its first report, since its Hello is the same as a new one's.
+Its grants for experiments on series have expired from then on, so it counts nothing beside its successor, and `status` says to upgrade it. To refuse its batches would leave a spool undelivered.
+An older SDK cannot be told from a new one, and is left alone.
 
-**Test.** `tests/agent/series/test_upgraded_names.py`, whose cases for 0.5.0 are expected to fail. They also show that an old and a new agent both count an app that sends to both.
+**What is left.** Such an agent's last stop still names its apps for a lease, so upgrade it between experiments. To end the span when the agent returns would leave the time until each app's next export unnamed, in every release. To know both names would be code for an old program alone. Names have not changed since 0.6.0.
+
+**Test.** `tests/upgrade/test_old_agents.py`.

@@ -170,7 +170,7 @@ class Workers(Stage):
         def send() -> None:
             path, token = f"/v1/experiments/{name}/halt", self.servers.config.admin_token
             status, body = self.servers.http(server, path, token, b"")
-            if status != 200 and not json.loads(body).get("partial"):  # As while etcd elects a leader.
+            if status != 200 and not json.loads(body or b"{}").get("partial"):  # As in an election.
                 raise RuntimeError(f"{server} answered a halt during {during} with {status} {body!r}")
 
         unready, delays, since = confirmed().count(False), [0] * WATCHERS, now()

@@ -80,6 +80,8 @@ class Ledger:
         """What its open blocks have cost it, in the bytes of batches that take as long. It only grows."""
         self.greeted: dict[str, int] = {}
         """How often each stream has registered since its last batch, or since the shard last resumed."""
+        self.is_too_old: dict[str, bool] = {}
+        """By stream that reads series, once it has sent a batch. For grants, and in no checkpoint."""
         self._is_unlogged = is_unlogged
         """Its log is empty or of the old rules, so nothing there says which format it has."""
         self._folding: Fold | None = None
@@ -341,6 +343,7 @@ class Ledger:
         state.roster.forget_before(state.open_from_us)
         state.ports.forget_before(state.open_from_us)
         self.greeted = {key: times for key, times in self.greeted.items() if key in state.roster.streams}
+        self.is_too_old = {key: is_so for key, is_so in self.is_too_old.items() if state.roster.active(key)}
         calls.forget_old(state)
 
     def _forget_block(self, plan: BlockPlan) -> None:

@@ -1,8 +1,6 @@
-"""One OTLP app, while its agent is upgraded from 0.5.0, which named a source by its whole resource."""
+"""One OTLP app, while its agent is upgraded. `tests/upgrade/test_old_agents.py` refuses older ones."""
 
 import json
-
-import pytest
 
 from switchback.agent.series.otlp import by_source, parse_export
 from switchback.ledger.records import Join, Leave
@@ -14,28 +12,22 @@ from tests.ledger.driver import Driver, us
 
 APP = request(**PYTHON, **{"service.name": "fares", "service.instance.id": "a"})
 (NAME,) = by_source(parse_export(json.dumps(APP).encode(), True, frozenset()))
-renamed = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.5.0 gave it another name.")
-any_release = pytest.mark.parametrize(
-    "old_name", [NAME, pytest.param("fares a 2e00678fd062", marks=renamed)], ids=["0.6.0", "0.5.0"]
-)
 
 
-def read_by_both(old_name):
+def read_by_both():
     (driver := Driver()).open(0)
-    driver.apply(Join("old", old_name, "source", us(0)))
+    driver.apply(Join("old", NAME, "source", us(0)))
     driver.at(10).apply(Join("new", NAME, "source", us(10)))
     return driver
 
 
-@any_release
-def test_an_old_agent_and_a_new_one_do_not_both_count_an_app(old_name):
-    state = read_by_both(old_name).ledger.state
-    assert uncounted_from_us(state, old_name, "old") and uncounted_from_us(state, NAME, "new") is None
+def test_an_old_agent_and_a_new_one_do_not_both_count_an_app():
+    state = read_by_both().ledger.state
+    assert uncounted_from_us(state, NAME, "old") and uncounted_from_us(state, NAME, "new") is None
 
 
-@any_release
-def test_an_app_is_not_named_missing_once_its_upgraded_agent_reads_it(old_name):
-    driver = read_by_both(old_name)
+def test_an_app_is_not_named_missing_once_its_upgraded_agent_reads_it():
+    driver = read_by_both()
     driver.send("old", 10, cache=CacheReport(source=SourceReport(unread=((us(9), us(900)),))))
     driver.apply(Leave("old", None))
     for at_s in 15, 60:

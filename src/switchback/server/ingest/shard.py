@@ -29,7 +29,7 @@ from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import Lane, SegmentKind
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.feed_messages import AttachAgain
-from switchback.server.ingest import joint_sealing, limits
+from switchback.server.ingest import joint_sealing, limits, old_agents
 from switchback.server.ingest.archiver import Archiver
 from switchback.server.ingest.clones import Clones
 from switchback.server.ingest.errands import Errand, ErrandList
@@ -139,6 +139,8 @@ class Shard:
         hello, grants, state = sender.hello, self._catalog.grants(self.cluster), self.ledger.state
         if sender.welcomed and not hello.courier and grants is not None and state.roster.active(hello.stream):
             cache, rounding = state.targets.state_of(hello.node), self._catalog.rounding(self.cluster)
+            if self.ledger.is_too_old.get(hello.stream):
+                grants = old_agents.without_series(grants)
             return Grant(
                 hello.stream,
                 self._catalog.revision,
@@ -155,6 +157,12 @@ class Shard:
                 else (),
             )
         return None
+
+    def advice(self) -> str | None:
+        """For `status`."""
+        senders, is_too_old = self._senders.by_stream, self.ledger.is_too_old
+        names = {senders[key].hello.node for key, is_so in is_too_old.items() if is_so and key in senders}
+        return old_agents.advice(self.cluster, names) if names else None
 
     def cache_troubles(self) -> list[CacheTrouble]:
         state = self.ledger.state

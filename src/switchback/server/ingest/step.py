@@ -36,7 +36,7 @@ from switchback.ledger.totals import Minutes, Outside, are_due
 from switchback.schedule.plan import BlockPlan
 from switchback.server.feed_messages import AttachAgain
 from switchback.server.flow_control import window_bytes
-from switchback.server.ingest import limits
+from switchback.server.ingest import limits, old_agents
 from switchback.server.ingest.archiver import NO_ANSWERS, Archiver, OldAnswers
 from switchback.server.ingest.senders import Sender
 from switchback.server.ingest.splitting import TRAFFIC_SPAN_US
@@ -281,6 +281,9 @@ class StepBuilder:
         if len(batch.groups) > _FREE_GROUPS:
             cost_bytes += sum(1 + len(g.metrics) for g in batch.groups[_FREE_GROUPS:]) * _COLUMN_COST_BYTES
         if batch.seq >= owed.mark.next_seq and self._enrol(sender, owed):
+            if old_agents.reads_series(sender.hello, batch) and batch.stream not in self._ledger.is_too_old:
+                is_too_old = self._ledger.is_too_old[batch.stream] = old_agents.is_too_old(send.batch)
+                sender.wants_grant |= is_too_old
             self._meter(sender, send, batch)
             cost_bytes += self._fold(sender, send, batch, planes, owed) * _NOTE_COST_BYTES
         return cost_bytes
