@@ -6,7 +6,7 @@ C_SOURCES := $(wildcard src/switchback/*/*.c)
 MAX_WORKERS ?= 18
 TOOLS := etcd valkey seaweedfs promtool prometheus victoria-metrics kubernetes browsers node-example newest-python free-threaded-python
 
-.PHONY: demo test go go-check go-example java newest-java java-check java-example pytest lint sanitize install $(TOOLS) nats valkey-example prometheus-example kubernetes-example lock clean
+.PHONY: demo test go go-check go-example java newest-java tomcat java-check java-example pytest lint sanitize install $(TOOLS) nats valkey-example prometheus-example kubernetes-example lock clean
 
 demo: install
 	$(BIN)/switchback demo
@@ -153,15 +153,18 @@ java: install .tools/javac
 # For virtual threads.
 newest-java: .tools/java
 
-.tools/javac .tools/java:
+# For the servlet filter.
+tomcat: .tools/tomcat
+
+.tools/javac .tools/java .tools/tomcat:
 	scripts/get-tool.sh .tools $(@F)
 
-JAVAC := .tools/javac -encoding UTF-8 -Xlint:all -Xdoclint:all/protected -Werror -cp .tools/classes -d .tools/classes
-java-check: java newest-java
+JAVAC := .tools/javac -encoding UTF-8 -Xlint:all -Xdoclint:all/protected -Werror -cp '.tools/classes:.tools/tomcat/*' -d .tools/classes
+java-check: java newest-java tomcat
 	rm -rf .tools/classes && mkdir .tools/classes
 	$(JAVAC) $$(find clients/java/src/main -name '*.java')
 	rm .tools/classes/module-info.class
-	$(JAVAC) $$(find clients/java/src/test examples/java benchmarks verification -name '*.java')
+	$(JAVAC) $$(find clients/java/src/test clients/java/servlet/src examples/java benchmarks verification -name '*.java')
 	"$$(dirname "$$(realpath .tools/javac)")/java" -cp .tools/classes switchback.ClientTest
 	.tools/java -Dvirtual=true -cp .tools/classes switchback.ClientTest
 

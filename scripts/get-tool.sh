@@ -37,6 +37,9 @@ javac)
     programs=javac debian="" conda="openjdk=17" wanted="the JDK of Java 17" ;;
 java)
     programs=java debian="" conda="openjdk=25" wanted="Java 21 or later" ;;
+tomcat)
+    # Only jars, which go to the folder TOOLS/tomcat.
+    debian="libtomcat10-embed-java libtomcat10-java" ;;
 node)
     programs=node debian="" conda=nodejs wanted="Node.js 20 or later, with npm" ;;
 python)
@@ -65,7 +68,7 @@ from_path() {
 }
 
 # Private package lists, since the machine's may be empty or old and only root can refresh those.
-from_debian() {
+unpack_debian() {
     [ -n "$debian" ] && command -v apt-get >/dev/null || return 1
     root=$PWD/debian-$name
     rm -rf "$root" "$name" && mkdir -p "$root/apt/lists/partial" "$root/apt/cache"
@@ -75,6 +78,10 @@ from_debian() {
         { apt-get "$@" update && apt-get "$@" download $debian; }; }) || return 1
     for package in "$root"/apt/*.deb; do dpkg-deb -x "$package" "$root" || return 1; done
     rm -rf "$root/apt"
+}
+
+from_debian() {
+    unpack_debian || return 1
     mv "$root"/usr/*bin/"$debian_program" "$root/$name"
     set -- "$root"/usr/lib/*-linux-*
     if [ -d "$1" ]; then
@@ -102,6 +109,13 @@ from_anywhere() {
         from_path || from_debian || from_conda_forge
     fi
 }
+
+if [ "$name" = tomcat ]; then
+    unpack_debian || { echo "Could not get Tomcat 10.1. Put its embed-core and annotations-api jars in $PWD/tomcat." >&2; exit 1; }
+    mkdir tomcat && cp -L "$root"/usr/share/java/tomcat10-embed-core.jar "$root"/usr/share/java/tomcat10-annotations-api.jar tomcat
+    rm -rf "$root"
+    exit
+fi
 
 from_anywhere || {
     rm -f "$name"

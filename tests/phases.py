@@ -16,6 +16,7 @@ FIXTURES = {
     "tests/": {"cli", "install"},
     "tests/agent/kubernetes/": {"cluster"},
     "tests/agent/series/": {"store"},
+    "tests/contracts/clients/": {"platform"},
     "tests/halting/": {"listener"},
     "tests/node/": {"platform", "trial"},
     "tests/relay/": {"java_classes", "platform"},

@@ -3,14 +3,16 @@ package switchback
 import (
 	"context"
 	"runtime"
+	"sync"
 	"time"
 )
 
 // Go tells no library of the status with which a process exits, and a failing one often closes its node on the way.
-// So an end is in order only if the process was asked to stop, or says that it has finished, and is not panicking.
-// After any other Close the file stays open for a while. The relay counts a process that ends by then as a death.
+// So a closed node keeps its file until the process ends, and the relay then asks the kernel for the status.
+// Where that cannot tell, an end is in order only if the process was asked to stop, or said that it had finished,
+// and was not panicking.
 
-const outlivesClose = 5 * time.Second
+const signalPoll = 100 * time.Millisecond
 
 // A closing is a call of Close or Finish.
 type closing struct {
@@ -18,18 +20,37 @@ type closing struct {
 	hasFinished, isPanicking bool
 }
 
-func (c *closing) isInOrder() bool { return !c.isPanicking && (c.hasFinished || wasAskedToStop()) }
-
-// leave lets go of the file, at once or when the process has outlived the call.
-func (c *closing) leave(f *file) {
-	release := func() {
-		f.store(clientState, stateClosed)
-		f.lock.Close()
+func (c *closing) state() int64 {
+	if !c.isPanicking && (c.hasFinished || wasAskedToStop()) {
+		return stateStopping
 	}
-	if c.isInOrder() {
-		release()
-	} else {
-		time.AfterFunc(outlivesClose, release)
+	return stateLeaving
+}
+
+// kept has the file of the last node that was closed, for each relay and cluster.
+var kept sync.Map
+
+func (n *Node) place() [2]string { return [...]string{n.options.Relay, n.cluster} }
+
+// leave says that the node is on control and records no more.
+func (c *closing) leave(n *Node) {
+	f, place := n.file, n.place()
+	f.store(clientState, c.state())
+	f.store(hasLeft, 1)
+	relieve(kept.Swap(place, f))
+	go func() {
+		for f.load(clientState) == stateLeaving {
+			time.Sleep(signalPoll)
+			f.swap(clientState, stateLeaving, c.state())
+		}
+	}()
+}
+
+// relieve lets go of a kept file, since another node's will show how the process ends.
+func relieve(earlier any, exists bool) {
+	if exists {
+		earlier.(*file).store(clientState, stateClosed)
+		earlier.(*file).lock.Close()
 	}
 }
 

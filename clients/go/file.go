@@ -24,8 +24,10 @@ const (
 	tableBytes = 8 << 20
 	fileBytes  = int(unsafe.Sizeof(layout{}))
 
-	stateOpen   = 1
-	stateClosed = 2
+	stateOpen     = 1
+	stateClosed   = 2
+	stateLeaving  = 4
+	stateStopping = 5
 
 	slotBusy   = 1 << 12
 	ownerShift = 16
@@ -45,6 +47,7 @@ const (
 	clientState
 	heldSinceNs
 	unkept
+	hasLeft word = 13
 	claimed word = 32
 )
 
@@ -125,6 +128,11 @@ func (f *file) load(w word) int64 {
 func (f *file) store(w word, value int64) {
 	defer f.survive(debug.SetPanicOnFault(true))
 	f.memory.header[w].Store(value)
+}
+
+func (f *file) swap(w word, old, value int64) {
+	defer f.survive(debug.SetPanicOnFault(true))
+	f.memory.header[w].CompareAndSwap(old, value)
 }
 
 func (f *file) noteAsked(experiment string) {

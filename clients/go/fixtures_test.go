@@ -65,6 +65,7 @@ func TestLayout(t *testing.T) {
 		"trusted_until_ns": at(trustedUntilNs), "lead_ns": at(leadNs), "table_number": at(tableNumber),
 		"slots": at(slotCount), "acknowledged": at(acknowledged), "late": at(late), "dropped": at(dropped),
 		"state": at(clientState), "held_since_ns": at(heldSinceNs), "unkept": at(unkept), "claimed": at(claimed),
+		"has_left":   at(hasLeft),
 		"first_slot": unsafe.Offsetof(l.slots), "tables": unsafe.Offsetof(l.tables), "end": unsafe.Sizeof(*l),
 	} {
 		if got != want[name] {

@@ -82,9 +82,11 @@ func (v *Visit) indexOf(value Value) int {
 // Middleware makes one measurement of each request, but for those to the paths in skip.
 //
 // It has latency_ms, error, abandoned, and whatever the handler gives to [Visit.Set]. error is 1 for a status
-// of 500 or more, a panic, a body that does not fit its Content-Length, and a request that outlasts its write
-// deadline or its context's. A client that hangs up is no error, and sets abandoned. A hijacked connection,
-// such as a WebSocket, is not measured.
+// of 408, 429, or 500 or more, a panic, a body that does not fit its Content-Length, and a request that outlasts its
+// write deadline or its context's. A client that hangs up is no error, and sets abandoned.
+//
+// A WebSocket or a tunnel is not measured. Any other request whose connection is hijacked before its whole answer is
+// an error, so a handler that then answers by hand must set error itself.
 func (n *Node) Middleware(next http.Handler, skip ...string) http.Handler {
 	n.hasMiddleware.Store(true)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -93,8 +95,8 @@ func (n *Node) Middleware(next http.Handler, skip ...string) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		v := &Visit{node: n, request: n.Begin(), writer: responseWriter{ResponseWriter: w, ctx: ctx}}
-		v.values, v.writer.visit, v.writer.isHead = v.room[:0], v, r.Method == http.MethodHead
+		v := &Visit{node: n, request: n.Begin(), writer: responseWriter{ResponseWriter: w, ctx: ctx, asked: r}}
+		v.values, v.writer.visit = v.room[:0], v
 		if server, ok := ctx.Value(http.ServerContextKey).(*http.Server); ok && server.WriteTimeout > 0 {
 			v.writer.deadline = time.Now().Add(server.WriteTimeout)
 		}
@@ -127,11 +129,12 @@ func (v *Visit) end(hasReturned bool) {
 
 type responseWriter struct {
 	http.ResponseWriter
-	ctx                                     context.Context
-	visit                                   *Visit
-	deadline                                time.Time // For writes, or zero.
-	unwritten                               int64     // Of its Content-Length.
-	isHead, hasStatus, hasLength, hasFailed bool
+	ctx                             context.Context
+	visit                           *Visit
+	asked                           *http.Request
+	deadline                        time.Time // For writes, or zero.
+	unwritten                       int64     // Of its Content-Length.
+	hasStatus, hasLength, hasFailed bool
 }
 
 func (w *responseWriter) isAbandoned() bool { return errors.Is(w.ctx.Err(), context.Canceled) }
@@ -146,12 +149,16 @@ func (w *responseWriter) SetWriteDeadline(deadline time.Time) error {
 	return http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)
 }
 
+func isFailure(status int) bool {
+	return status >= http.StatusInternalServerError || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
+}
+
 func (w *responseWriter) noteStatus(status int) {
 	if w.hasStatus || status < http.StatusOK {
 		return
 	}
-	w.hasStatus, w.hasFailed = true, status >= http.StatusInternalServerError && !w.isAbandoned()
-	hasBody := !w.isHead && status != http.StatusNoContent && status != http.StatusNotModified
+	w.hasStatus, w.hasFailed = true, isFailure(status) && !w.isAbandoned()
+	hasBody := w.asked.Method != http.MethodHead && status != http.StatusNoContent && status != http.StatusNotModified
 	if text := w.Header().Get("Content-Length"); text != "" && hasBody {
 		length, err := strconv.ParseInt(text, 10, 64)
 		w.unwritten, w.hasLength = w.unwritten+length, err == nil && length >= 0
@@ -187,14 +194,25 @@ func (w *responseWriter) FlushError() error {
 
 func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	conn, buffered, err := http.NewResponseController(w.ResponseWriter).Hijack()
-	if err == nil {
-		w.deadline = time.Time{}
-		v := w.visit
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		v.request.Discard()
+	if err != nil {
+		return conn, buffered, err
 	}
-	return conn, buffered, err
+	w.deadline = time.Time{}
+	if !asksForAnotherProtocol(w.asked) {
+		isWhole := w.hasLength && w.unwritten == 0
+		w.hasStatus, w.hasFailed = true, w.hasFailed || !isWhole && !w.isAbandoned()
+		return conn, buffered, nil
+	}
+	w.visit.mu.Lock()
+	defer w.visit.mu.Unlock()
+	w.visit.request.Discard()
+	return conn, buffered, nil
+}
+
+// Some clients offer h2c with every ordinary request.
+func asksForAnotherProtocol(r *http.Request) bool {
+	upgrade := r.Header.Get("Upgrade")
+	return upgrade != "" && upgrade != "h2c" || r.Method == http.MethodConnect
 }
 
 func (w *responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -192,12 +192,13 @@ func (n *Node) Flush(ctx context.Context) error {
 // If ctx ends first, the relay still delivers all that has reached it. OnFlip is then still retried, and a halt
 // waits for it.
 //
-// Call it on SIGTERM, SIGINT or SIGHUP. A process that ends without it counts as a death. So does one that is
-// panicking, or has had no such signal, and ends within five seconds. See [Node.Finish].
+// A process that ends without it counts as a death. So does one that later fails, by its exit status. Where the
+// relay cannot read that, it is a death if it is panicking, or has had no SIGTERM, SIGINT or SIGHUP. See [Node.Finish].
 func (n *Node) Close(ctx context.Context) error { return n.close(&closing{ctx: ctx}) }
 
 // Finish is like [Node.Close], for a process that ends by itself and has not failed, such as a job that is done.
-// Its end is no death. Do not defer it, since that would hide a failure.
+// Where the relay cannot read its exit status, its end is then no death. Do not defer it, since that would hide a
+// failure.
 func (n *Node) Finish(ctx context.Context) error {
 	return n.close(&closing{ctx: ctx, hasFinished: true})
 }

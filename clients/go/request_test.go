@@ -106,7 +106,7 @@ func TestAClosedNodeRunsControlAndDrops(t *testing.T) {
 func TestAPanicGoesOnAndIsNoOrderlyEnd(t *testing.T) {
 	n, call := testNode(t), &closing{ctx: ended(), hasFinished: true}
 	defer func() {
-		if recover() != "crash" || call.isInOrder() {
+		if recover() != "crash" || call.state() != stateLeaving {
 			t.Error("the panic would not count as a death")
 		}
 	}()

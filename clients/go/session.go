@@ -114,9 +114,7 @@ func (s *session) run() {
 				s.end(n.explain(s.closing.ctx))
 				return
 			}
-			if s.closing.isInOrder() {
-				n.file.store(clientState, stateClosed) // The process may well end now.
-			}
+			n.file.store(clientState, s.closing.state()) // The process may well end now.
 			s.giveResult(errors.Join(n.explain(s.closing.ctx), errOffControl))
 		}
 	}
@@ -244,6 +242,7 @@ func (s *session) takeWelcome(m message) (err error) {
 		n.use(f)
 		f.store(clientState, stateOpen)
 		s.stopWaiting(false)
+		relieve(kept.LoadAndDelete(n.place()))
 	}
 	if s.closing == nil {
 		n.followed.Store(f)
@@ -325,7 +324,7 @@ func (s *session) end(err error) {
 		s.stopRecording()
 	}
 	if n.drain(); n.file != nil {
-		s.closing.leave(n.file)
+		s.closing.leave(n)
 	}
 	s.stopWaiting(n.Stats().Recorded > 0)
 	if s.conn != nil {

@@ -55,6 +55,8 @@ def _note(name):
     if "MEASUREMENTS" in os.environ and name != "health":
         current().metrics[name] = 1
         Path(os.environ["MEASUREMENTS"]).with_name(name).touch()
+    if name == "impatient" and not os.environ["FRAMEWORK"].endswith(("starlette", "plain-asgi")):
+        time.sleep(PAUSE_S)
     if name == "crash":
         raise RuntimeError("planted")
 

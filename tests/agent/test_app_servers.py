@@ -90,5 +90,6 @@ def test_answers_are_unchanged_and_each_request_is_measured_once(server, framewo
     by_route = {list(row)[-1]: row for row in rows}
     errors = {route: row["error"] for route, row in by_route.items()}
     assert errors == {route: route == "crash" for route in (*ROUTES[1:], "leave", "impatient")}
-    assert len(rows) == 6
+    assert len(rows) == 6 and not any(by_route[route]["abandoned"] for route in ROUTES[1:])
+    assert by_route["impatient"]["abandoned"] or server == "granian-wsgi"  # That shows no socket.
     assert by_route["stream"]["latency_ms"] >= PAUSE_S * 1000

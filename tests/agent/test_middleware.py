@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import io
+import math
 import os
 from enum import Enum
 from itertools import islice
@@ -40,6 +41,11 @@ def node():
     return ListeningNode()
 
 
+def as_called_by(module):
+    exec("async def call(app, *arguments): await app(*arguments)", names := {"__name__": module})
+    return names["call"]
+
+
 def ask(app, send=None, has_left=lambda: False, **scope):
     async def receive():
         while not has_left():
@@ -47,7 +53,7 @@ def ask(app, send=None, has_left=lambda: False, **scope):
         return {"type": "http.disconnect"}
 
     scope = {"type": "http", "path": "/", "headers": []} | scope
-    asyncio.run(app(scope, receive, send or (lambda _: asyncio.sleep(0))))
+    asyncio.run(as_called_by("uvicorn.server")(app, scope, receive, send or (lambda _: asyncio.sleep(0))))
 
 
 async def answer(scope, receive, send):
@@ -116,8 +122,7 @@ async def serve(app, node, incoming, headers=(), caller="uvicorn.server"):
 
     scope, incoming = {"type": "http", "path": "/", "headers": headers}, list(incoming)
     with contextlib.suppress(KeyError):
-        exec("async def call(app, *arguments): await app(*arguments)", module := {"__name__": caller})
-        await module["call"](AsgiMiddleware(app, node), scope, receive, lambda _: asyncio.sleep(0))
+        await as_called_by(caller)(AsgiMiddleware(app, node), scope, receive, lambda _: asyncio.sleep(0))
     await asyncio.sleep(1)
     assert len(asyncio.all_tasks()) == 1
     return incoming
@@ -151,17 +156,24 @@ async def test_a_hang_up_is_seen_under_add_middleware(node, outer):
     app.add_middleware(AsgiMiddleware, node=node)
     for layer in outer:
         app.add_middleware(layer)
-    exec("async def call(app, *arguments): await app(*arguments)", module := {"__name__": "uvicorn.server"})
     scope = {"type": "http", "method": "GET", "path": "/", "headers": []}
-    await module["call"](app, scope, lambda: asyncio.sleep(0, next(incoming)), lambda _: asyncio.sleep(0))
+    await as_called_by("uvicorn.server")(
+        app, scope, lambda: asyncio.sleep(0, next(incoming)), lambda _: asyncio.sleep(0)
+    )
     assert node.rows[0]["abandoned"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A message that is read cannot be put back")
+@pytest.mark.parametrize("reads", [False, True])
 @simulated
-async def test_a_hang_up_is_seen_beneath_another_layer(node):
-    await serve(lambda *_: asyncio.sleep(1), node, [REQUEST, DISCONNECT], caller="starlette")
-    assert node.rows[0]["abandoned"]
+async def test_beneath_another_layer_no_request_is_said_to_have_reached_its_client(node, caplog, reads):
+    async def app(scope, receive, send):
+        for _ in range(2 * reads):
+            await receive()
+        await answer(scope, receive, send)
+
+    await serve(app, node, [REQUEST, DISCONNECT], caller="starlette")
+    (row,) = node.rows
+    assert math.isnan(row["abandoned"]) and row["error"] == reads and "outermost" in caplog.text
 
 
 @pytest.mark.parametrize("last", [DISCONNECT, ValueError("too large")])
@@ -212,7 +224,8 @@ async def test_a_stream_that_raises_is_an_error_though_the_server_closes_in_its_
 
     incoming, end = asyncio.Queue(), {"type": "http.response.body"}
     with pytest.raises(KeyError):
-        await AsgiMiddleware(app, node)({"type": "http", "path": "/", "headers": []}, incoming.get, send)
+        scope = {"type": "http", "path": "/", "headers": []}
+        await as_called_by("uvicorn.server")(AsgiMiddleware(app, node), scope, incoming.get, send)
     assert [(row["error"], row["abandoned"]) for row in node.rows] == [(True, False)]
 
 

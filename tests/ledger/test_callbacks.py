@@ -136,6 +136,15 @@ def test_a_cache_that_closes_in_order_costs_nothing():
     assert cluster.unconfirmed() == []
 
 
+@pytest.mark.parametrize("has_children", [False, True])
+def test_a_halt_waits_for_an_operator_if_a_parent_has_left_children_on_treatment(has_children):
+    (cluster := Cluster()).report("a", (50, 80), serves_others=False, finished=True, owed=has_children)
+    cluster.at(90).apply(Leave("a", None))
+    assert cluster.holds_up_a_halt() == ["a"] * has_children and cluster.unconfirmed() == []
+    cluster.apply(Mark("a", True, "admin"))
+    assert cluster.holds_up_a_halt() == []
+
+
 def test_a_cache_that_turns_out_to_send_tokens_need_never_have_vouched():
     (cluster := Cluster()).report("a", (50, 70))
     cluster.report("a", (70, 80), serves_others=False)

@@ -57,3 +57,16 @@ assert node.flush(90)
 """
     run(FORK.format(library=library) + program)
     assert platform.values() == [1]
+
+
+def test_a_pause_of_the_process_does_not_use_up_a_fork_s_wait(platform):
+    program = """
+(began, beginning), done = os.pipe(), []
+pausing = f"read _; sleep 0.2; kill -STOP {os.getpid()}; sleep 2.2; kill -CONT {os.getpid()}; sleep 0.1"
+pauser = subprocess.Popen(["sh", "-c", pausing], stdin=began)
+unpatched.start_thread(lambda: (os.close(beginning), pauser.wait(), done.append(True)))
+if not (pid := fork()):
+    os._exit(not done)
+expect_exit(pid)
+"""
+    run(FORK.format(library="CDLL") + program)

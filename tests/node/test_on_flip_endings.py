@@ -411,7 +411,6 @@ assert node.close(90)
     assert result.stdout == f"{replaces or opts_out}\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Such a child has nobody to speak for it")
 @pytest.mark.parametrize("how", ["its parent ends", "on_flip forks it"])
 def test_somebody_owes_control_for_every_child_on_treatment(platform, how):
     platform.block_us = 3600 * SECOND_US
@@ -426,6 +425,21 @@ def test_somebody_owes_control_for_every_child_on_treatment(platform, how):
     assert any(
         decode_batch([*each.batches.values()][-1]).cache.driver.duties for each in platform.streams.values()
     )
+
+
+def test_a_parent_whose_idle_workers_outlive_it_leaves_no_duty(platform):
+    platform.block_us = 3600 * SECOND_US
+    program = """
+switchback.node.stream.CHILDREN_WAIT_S = 90
+ended, ending = os.pipe()
+for _ in range(2):
+    if not os.fork():
+        os.close(ending)
+        sys.exit(len(os.read(ended, 1)))
+"""
+    run(PRINT + CONNECT + program)
+    last = [decode_batch([*each.batches.values()][-1]).cache.driver for each in platform.streams.values()]
+    assert [(each.finished, each.duties) for each in last] == [(True, ())] * 3
 
 
 def test_a_cache_follows_the_schedule_all_through_a_slow_exit_handler(platform):

@@ -35,8 +35,13 @@ class Driver:
     def answer(self):
         return json.loads(self.process.stdout.readline())
 
+    def end(self):
+        """In order, with its process."""
+        self.send("exit", status=0)
+        return self.process.wait(PATIENT_S) == 0
+
     def __getattr__(self, do):
-        usual = {"seconds": PATIENT_S} if do in ("ready", "flush", "close") else {}
+        usual = {"seconds": PATIENT_S} if do in ("ready", "flush", "close", "finish") else {}
         usual |= {"experiment": "eviction"} if do in ("begin", "serve") else {}
         usual |= {"first": 0, "threads": 1} if do == "serve" else {}
 
@@ -52,9 +57,21 @@ class Machine:
         self.folder, self._command = folder, driver_command
         self.processes = []
         self.log_path = folder / "log"
+        self.log_path.touch()
+        self.variables = {"SWITCHBACK_RELAY": str(folder)}
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for process in self.processes:
+            with process:
+                process.kill()
+        print(log := self.log_path.read_text())
+        assert "Exception in callback" not in log and "never retrieved" not in log
 
     def start(self, *command, **options):
-        environment = os.environ | {"SWITCHBACK_RELAY": str(self.folder)}
+        environment = os.environ | self.variables
         self.processes.append(subprocess.Popen(command, env=environment, text=True, **options))
         return self.processes[-1]
 

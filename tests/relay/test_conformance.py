@@ -1,4 +1,4 @@
-"""What every client of a relay must do. A new language adds a driver, and its name to `LANGUAGES`."""
+"""What every client of a relay must do. tests/contracts/clients has the rules for all clients."""
 
 import os
 import resource
@@ -16,20 +16,20 @@ from switchback.node.sdk import WELCOME_WAIT_S
 from switchback.wire.batch import decode_batch
 from switchback.wire.labels import labels_in
 from switchback.wire.stamp import Status
+from tests.contracts.clients.kinds import RELAYED
 from tests.node.servers import CONTROL, TREATMENT
 from tests.relay.machine import PATIENT_S, duties, last_report, receipts, told
 from tests.waiting import strike, until
 
-LANGUAGES = "go", "java", "python"
 TREATED, UNSTAMPED = ["treatment", TREATMENT], ["control", {}]
 
 
-@pytest.fixture(params=LANGUAGES)
+@pytest.fixture(params=RELAYED)
 def language(request):
     return request.param
 
 
-@pytest.mark.parametrize("language", [*LANGUAGES, "virtual_threads"])
+@pytest.mark.parametrize("language", [*RELAYED, "virtual_threads"])
 def test_every_row_of_many_threads_and_processes_counts_once_under_the_arm_that_it_got(machine, platform):
     platform.pattern = b"\1\0"
     clients, sent = [machine.client(name=f"app-{number}") for number in range(3)], 0
@@ -43,7 +43,7 @@ def test_every_row_of_many_threads_and_processes_counts_once_under_the_arm_that_
     confirmed = {s for row in platform.rows() for s in row.stamps if s.status is Status.CONFIRMED}
     assert confirmed and all(stamp.arm == platform.pattern[stamp.block % 2] for stamp in confirmed)
     assert [client.stats() for client in clients] == [[sent // 3, sent // 3, 0, 0]] * 3
-    assert all(client.close() for client in clients) and len(platform.streams) == 1
+    assert all(client.finish() and client.end() for client in clients) and len(platform.streams) == 1
     until(lambda: len(told(platform, "clients")) == 6 and not machine.files())
     assert {each.node for each in told(platform, "clients")} == {"app-0", "app-1", "app-2"}
     assert not (told(platform, "deaths") or told(platform, "dropped"))
@@ -140,7 +140,7 @@ def test_it_tells_of_requests_that_never_end_of_long_ones_and_of_what_it_asked(m
     until(lambda: platform.now_us() > began_us + 300_000)
     for number in 1, 2:
         client.record(values={"n": number})
-    assert client.close() and platform.values() == [1]
+    assert client.finish() and client.end() and platform.values() == [1]
     until(lambda: len(told(platform, "clients")) == 2 and last_report(platform) is None)
     assert sum(each.change for each in told(platform, "unrecorded")) == 1
     assert told(platform, "groups")[0].long_requests.longest_us >= 300_000
@@ -401,30 +401,27 @@ def test_a_halt_waits_for_a_callback_that_is_paused_across_a_restart(machine, pl
 def test_a_close_that_times_out_leaves_the_callback_retried_and_a_halt_waiting(machine, platform):
     client = machine.client(applies=True)
     client.flips(fails=True)
-    assert not client.close(seconds=0.1)
+    assert not client.finish(seconds=0.1)
     platform.halted = True
     platform.announce()
     (stream,) = platform.streams.values()
     until(lambda before=stream.next_seq: stream.next_seq > before + 8)
     assert duties(platform) == ["eviction"] and not receipts(platform)
     client.flips(fails=False)
-    until(lambda: receipts(platform) == ("eviction",) and not machine.files())
-    assert client.flips()[-1] == ["eviction", "control", CONTROL] and not told(platform, "deaths")
+    until(lambda: receipts(platform) == ("eviction",))
+    assert client.flips()[-1] == ["eviction", "control", CONTROL] and client.end()
+    until(lambda: not machine.files() and len(told(platform, "clients")) == 2)
+    assert not told(platform, "deaths")
 
 
-def test_one_that_asks_for_the_arm_vouches_for_no_other_s_rows(machine, platform):
-    """Its first row counts as asked, whenever the cut comes."""
-    asking, silent = machine.client(), machine.client()
-    asking.serve(count=3)
-    silent.begin(experiment="other")
-    silent.record(values={"n": 3, "treated": 0})
-    assert asking.flush() and silent.flush()
-    (stream,) = platform.streams.values()
-    rows = Counter()
-    for batch in map(decode_batch, list(stream.batches.values())):
-        rows[batch.cache and batch.cache.rows_asked] += batch.count
-    assert rows == {None: 3, (): 1}
-    assert (asking.stats(), silent.stats()) == ([3, 3, 0, 0], [1, 1, 0, 0])
+def test_a_closed_client_that_lives_on_holds_up_no_halt_and_no_relay(machine, platform):
+    client = machine.client(applies=True)
+    assert client.close()
+    platform.halted = True
+    platform.announce()
+    until(lambda: receipts(platform) == ("eviction",))
+    machine.stop_relay()
+    assert all(each.close for each in platform.streams.values()) and not told(platform, "deaths")
 
 
 def test_a_client_in_another_time_namespace_dates_its_rows_truly(machine, platform):

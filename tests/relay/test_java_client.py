@@ -1,4 +1,4 @@
-"""What only Java's client has: a heap with a limit, shutdown hooks and an interpreter."""
+"""What only Java's client has: a heap with a limit, and an interpreter."""
 
 import subprocess
 
@@ -37,33 +37,11 @@ def test_a_row_that_finds_the_heap_full_is_dropped_and_throws_nothing(java_class
     assert counts == "Stats[recorded=1, acknowledged=0, late=0, dropped=1]\n"
 
 
-@pytest.mark.parametrize(
-    ("ending", "deaths"),
-    [
-        ("return hook", 0),
-        ("halt hook", 1),
-        ("exit", 1),
-        ("throw", 1),
-        ("exit hook", 1),
-        ("throw hook", 1),
-        ("signal hook", 0),
-        ("finish hook", 0),
-        ("close-return", 0),
-        ("close-exit", 1),
-        ("close-throw", 1),
-    ],
-)
-def test_only_a_crash_is_a_death(machine, platform, java_classes, ending, deaths):
-    machine.start(*java_command(java_classes, *SMALL_JVM, "switchback.Endings", *ending.split())).wait()
-    until(lambda: len(told(platform, "clients")) == 2)
-    assert (platform.values(), len(told(platform, "deaths"))) == ([1], deaths)
-
-
 def test_a_truncation_inside_a_write_ends_a_jvm_that_interprets_and_is_declared(
     machine, platform, java_classes
 ):
     quietly = "-XX:+SuppressFatalErrorMessage", "-XX:-CreateCoredumpOnCrash"
-    command = java_command(java_classes, *SMALL_JVM, *quietly, "-Xint", "switchback.Endings", "truncate")
+    command = java_command(java_classes, *SMALL_JVM, *quietly, "-Xint", "switchback.Truncation")
     app = machine.start(*command, stderr=subprocess.PIPE)
     assert "Exception" not in app.communicate()[1] and app.returncode
     until(lambda: told(platform, "dropped") or told(platform, "deaths"))

@@ -45,28 +45,39 @@ os.waitpid(pid, 0)
 
 
 @pytest.mark.parametrize(
-    ("ending", "status", "deaths"),
+    ("ending", "deaths"),
     [
-        ("os.kill(os.getpid(), signal.SIGTERM); time.sleep(60)", -signal.SIGTERM, 0),
-        ("os.execv('/bin/true', ['true'])", 0, 0),
-        ("1 / 0", 1, 1),
-        ("sys.exit(3)", 3, 1),
-        ("os._exit(3)", 3, 1),
-        ("sys.exit(0)", 0, 0),
+        ("os.kill(os.getpid(), signal.SIGTERM); time.sleep(60)", 0),
+        ("os.execv('/bin/true', ['true'])", 0),
+        ("os._exit(3)", 1),
+        ("with node: 1 / 0", 1),
     ],
 )
-def test_only_a_crash_is_a_death(machine, platform, ending, status, deaths):
-    assert machine.start(*python(f"{CONNECT}node.begin().record(n=1)\n{ending}")).wait() == status
-    until(lambda: len(told(platform, "clients")) == 2)
+def test_the_ends_that_only_python_has(machine, platform, ending, deaths):
+    machine.start(*python(f"{CONNECT}node.begin().record(n=1)\n{ending}")).wait()
+    until(lambda: told(platform, "clients") and not machine.files())
+    machine.stop_relay()
     assert (platform.values(), len(told(platform, "deaths"))) == ([1], deaths)
 
 
-@pytest.mark.parametrize("ending", ["node.close(90); sys.exit(1)", "with node: 1 / 0"])
-def test_a_process_that_fails_after_it_has_closed_its_node_is_a_death(machine, platform, ending):
-    assert machine.start(*python(f"{CONNECT}node.begin().record(n=1)\n{ending}")).wait() == 1
+def test_a_halt_waits_for_a_child_that_on_flip_forked_after_its_parent_is_killed(machine, platform):
+    program = """
+def on_flip(*_):
+    if not os.fork():
+        os.read(0, 1)
+        os._exit(0)
+assert switchback.connect("cache-01", on_flip=on_flip, shared=False).wait_ready(90)
+signal.raise_signal(signal.SIGKILL)
+"""
+    app = machine.start(*python(program), stdin=PIPE)
     until(lambda: told(platform, "deaths") and not machine.files())
-    machine.stop_relay()
-    assert (platform.values(), len(told(platform, "deaths"))) == ([1], 1)
+    platform.halted = True
+    platform.announce()
+    (stream,) = platform.streams.values()
+    until(lambda before=stream.next_seq: stream.next_seq > before + 8)
+    assert duties(platform) == ["eviction"] and not receipts(platform)
+    app.stdin.close()
+    until(lambda: receipts(platform) == ("eviction",))
 
 
 def test_a_halt_waits_for_a_child_that_was_forked_on_treatment(machine, platform):

@@ -6,6 +6,7 @@ The measurement ends with the response. The app and the server see each other as
 import asyncio
 import contextlib
 import io
+import logging
 import os
 import stat
 import sys
@@ -14,6 +15,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator,
 from typing import Any, Generic, TypeVar
 
 from switchback.node.integrations.baggage import StampCarrier
+from switchback.node.integrations.hang_ups import has_hung_up
 from switchback.node.integrations.read_ahead import Message, ReadAhead, Receive, is_server
 from switchback.node.integrations.visit import Visit, current, open_visit, running
 from switchback.node.sdk import Node
@@ -42,6 +44,10 @@ _SENT_BY_PROXY = {
 _EXHAUSTED = object()
 _LATE_ERROR_S = 0.02
 """Starlette's own middleware ends a stream that has raised as if it were whole, and raises just after."""
+_PATIENT_MS = 50
+"""Only a slower WSGI request pays a system call to learn whether its client is still there."""
+
+_log = logging.getLogger("switchback")
 
 
 class _Middleware(Generic[App]):
@@ -60,6 +66,8 @@ class _Middleware(Generic[App]):
 
 
 class AsgiMiddleware(_Middleware[AsgiApp]):
+    _has_warned = False
+
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
         outer, visit, exchange, ahead = open_visit(), None, None, None
         prefix = scope.get("root_path", "").rstrip("/")
@@ -73,6 +81,9 @@ class AsgiMiddleware(_Middleware[AsgiApp]):
                     loop, receive, any(name.lower() == b"expect" for name, _ in scope["headers"])
                 )
                 receive = ahead.receive
+            else:
+                visit.sees_client = False
+                self._warn()
         running.set(visit or outer)
         try:
             await self._app(scope, receive, send)
@@ -88,6 +99,14 @@ class AsgiMiddleware(_Middleware[AsgiApp]):
                 exchange.record_held()
             if visit and not visit.ended:
                 visit.finish(failed=True)
+
+    def _warn(self) -> None:
+        if not self._has_warned:
+            self._has_warned = True
+            _log.warning(
+                "The middleware cannot see whether clients get their answers, so `abandoned` is unknown. "
+                "Make it the outermost layer, under uvicorn, Hypercorn or Granian on asyncio."
+            )
 
 
 def _is_from_a_background_task(error: Exception) -> bool:
@@ -212,6 +231,8 @@ class WsgiMiddleware(_Middleware[WsgiApp]):
         def watch(status: str, *rest: Any, **options: Any) -> Callable[[bytes], object]:
             write = start_response(status, *rest, **options)
             length.declare(int(status[:3]), rest[0] if rest else options.get("headers"))
+            if not visit.status and visit.age_ms > _PATIENT_MS and has_hung_up(environ):
+                visit.client_left = visit.abandoned = True
             if not visit.client_left:
                 visit.status = int(status[:3])
             return lambda data: _write(visit, length, write, data)

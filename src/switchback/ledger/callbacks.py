@@ -105,8 +105,9 @@ class Callbacks(msgspec.Struct, array_like=True):
             _add(own.unvouched, plan, [(own.until_us, at_us)])
         for plan in plans:
             _add(self.unvouched, plan, own.unvouched.get(block_key(plan), ()))
-        if own.is_shared:
+        if own.is_shared or in_order:  # A duty in a last report is that of children which live on.
             self.note_pending(own.node, [duty.experiment for duty in own.duties], at_us)
+        if own.is_shared:
             for duty in own.duties:
                 self.undriven.setdefault(duty.experiment, own.until_us)
 

@@ -12,8 +12,10 @@
 #include <time.h>
 #include <unistd.h>
 
-/* A thread that stays awake for longer is waiting for a disk or a name server, and so not for the GIL. */
-#define LONGEST_WAIT_S 2
+/* A thread that stays awake for longer is waiting for a disk or a name server, and so not for the GIL.
+ * The wait is counted in turns, so that a pause of the whole process uses only one of them. */
+#define TURNS 200
+#define TURN_NS 10000000
 
 /* Every release exports this, though the stable ABI does not list it. */
 PyAPI_FUNC(int) PyGILState_Check(void);
@@ -92,11 +94,14 @@ static void wait_for_sleep(void) {
         return;
     }
     PyThreadState *state = Py_IsInitialized() && PyGILState_Check() ? PyEval_SaveThread() : NULL;
-    struct timespec deadline;
-    clock_gettime(CLOCK_REALTIME, &deadline);
-    deadline.tv_sec += LONGEST_WAIT_S;
     pthread_mutex_lock(&mutex);
-    while (awake_threads > own && pthread_cond_timedwait(&changed, &mutex, &deadline) == 0) {
+    for (int turns = 0; awake_threads > own && turns < TURNS;) {
+        struct timespec deadline;
+        clock_gettime(CLOCK_REALTIME, &deadline);
+        deadline.tv_nsec += TURN_NS;
+        deadline.tv_sec += deadline.tv_nsec / 1000000000;
+        deadline.tv_nsec %= 1000000000;
+        turns += pthread_cond_timedwait(&changed, &mutex, &deadline) != 0;
     }
     pthread_mutex_unlock(&mutex);
     if (state) {

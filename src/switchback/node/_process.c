@@ -392,7 +392,9 @@ static PyObject *copies_on_write(PyObject *Py_UNUSED(module), PyObject *args) {
 /* A handler may be walking this list at any time, so an entry is reused but never freed. */
 static struct guarded {
     char *volatile start; /* NULL while the entry is unused. */
-    Py_buffer memory;
+    size_t size_bytes;
+    volatile bool has_faulted;
+    char *path;
     struct guarded *next;
 } *guarded_files;
 static struct sigaction earlier_bus_action;
@@ -401,9 +403,13 @@ static void on_bus_error(int number, siginfo_t *fault, void *context) {
     struct guarded *each = __atomic_load_n(&guarded_files, __ATOMIC_SEQ_CST);
     for (; each && fault->si_code == BUS_ADRERR; each = each->next) {
         char *start = each->start;
-        size_t size_bytes = (size_t)each->memory.len;
+        size_t size_bytes = each->size_bytes;
         if (start && (uintptr_t)fault->si_addr - (uintptr_t)start < size_bytes &&
             mmap(start, size_bytes, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == start) {
+            int earlier_errno = errno;
+            each->has_faulted = true;
+            unlink(each->path);
+            errno = earlier_errno;
             return;
         }
     }
@@ -419,13 +425,14 @@ static void on_bus_error(int number, siginfo_t *fault, void *context) {
 
 static void stop_guarding(PyObject *capsule) {
     struct guarded *entry = PyCapsule_GetPointer(capsule, NULL);
+    char *path = entry->path;
     entry->start = NULL;
-    PyBuffer_Release(&entry->memory);
+    free(path);
 }
 
 static struct guarded *unused_entry(void) {
     struct guarded *entry = guarded_files;
-    while (entry && entry->memory.obj) {
+    while (entry && entry->start) {
         entry = entry->next;
     }
     if (!entry && (entry = calloc(1, sizeof *entry))) {
@@ -438,27 +445,38 @@ static struct guarded *unused_entry(void) {
     return entry;
 }
 
-static PyObject *survive_truncation(PyObject *module, PyObject *args) {
+static PyObject *guard(PyObject *module, PyObject *args) {
     Py_buffer memory;
-    struct guarded *entry;
-    if (!PyArg_ParseTuple(args, "w*", &memory)) {
+    const char *given;
+    struct guarded *entry = NULL;
+    if (!PyArg_ParseTuple(args, "w*y", &memory, &given)) {
         return NULL;
     }
+    char *path = strdup(given);
     Py_BEGIN_CRITICAL_SECTION(module);
-    if ((entry = unused_entry())) {
-        entry->memory = memory;
+    if (path && (entry = unused_entry())) {
+        entry->size_bytes = (size_t)memory.len;
+        entry->has_faulted = false;
+        entry->path = path;
         entry->start = memory.buf;
     }
     Py_END_CRITICAL_SECTION();
+    PyBuffer_Release(&memory);
     if (!entry) {
-        PyBuffer_Release(&memory);
+        free(path);
         return PyErr_NoMemory();
     }
     return PyCapsule_New(entry, NULL, stop_guarding);
 }
 
+static PyObject *has_faulted(PyObject *Py_UNUSED(module), PyObject *capsule) {
+    struct guarded *entry = PyCapsule_GetPointer(capsule, NULL);
+    return entry ? PyBool_FromLong(entry->has_faulted) : NULL;
+}
+
 static PyMethodDef methods[] = {
-    {"survive_truncation", survive_truncation, METH_VARARGS, NULL},
+    {"guard", guard, METH_VARARGS, NULL},
+    {"has_faulted", has_faulted, METH_O, NULL},
     {"clear_at_end", clear_at_end, METH_VARARGS, NULL},
     {"end", end_in_order, METH_VARARGS, NULL},
     {"copies_on_write", copies_on_write, METH_VARARGS, NULL},

@@ -59,8 +59,11 @@ def end(in_order: bool, /) -> None:
 def copies_on_write(descriptor: int, /) -> bool:
     """Whether the file is on Btrfs, ZFS or bcachefs, where a write over old data needs new space."""
 
-def survive_truncation(memory: mmap.mmap, /) -> object:
-    """While the result is kept, a page that the file has lost turns all of `memory` into private zeros.
+def guard(memory: mmap.mmap, path: bytes, /) -> object:
+    """While the result is kept, a page that the file fails turns all of `memory` into private zeros, and
+    deletes `path`. Drop the result before `memory` is unmapped.
 
     Any other SIGBUS goes on to the handler that came before, or kills the process.
     """
+
+def has_faulted(guard: object, /) -> bool: ...

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from switchback.node import _process
 from switchback.node._request import compare_and_swap
+from switchback.node.guarded_map import is_lost
 from switchback.node.spool.page import WORD_BYTES
 
 SEATS = 4096
@@ -27,13 +28,21 @@ class ChildRoster:
         self._memory = memory
         self._words = memoryview(self._memory).cast("q")
 
+    @property
+    def is_lost(self) -> bool:
+        return is_lost(self._memory)
+
+    @property
+    def is_empty(self) -> bool:
+        return not any(self._words[::_SEAT_WORDS])
+
     def join(self) -> int | None:
         """This process's seat. None if there is no room."""
         pid = os.getpid()
         for seat in (number % SEATS for number in range(pid, pid + SEATS)):
             if self._swap(seat, 0, pid):
                 self._words[_SEAT_WORDS * seat + 2] = _start_of(pid) << _PID_BITS | pid
-                if _process.clear_at_end(self._words[_SEAT_WORDS * seat :]):
+                if not self.is_lost and _process.clear_at_end(self._words[_SEAT_WORDS * seat :]):
                     return seat
                 self.leave(seat)
                 break

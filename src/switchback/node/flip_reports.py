@@ -107,7 +107,7 @@ class FlipReports:
             vouches=self.vouching.vouches(fix) if serves_others and fix else (),
             duties=duties,
             failure=self._failure.encode(errors="replace").decode()[:MAX_DETAIL_CHARACTERS],
-            finished=last and not duties,
+            finished=last,
         )
         halts = tuple(name for name in own.halts if all(duty.experiment != name for duty in duties))
         return CacheReport(node=replace(own, halts=halts), driver=driver)
@@ -133,7 +133,11 @@ class FlipReports:
         return controls | {name: each.settings for name, each in pending.items()}
 
     def _duties(self, last: bool) -> tuple[Duty, ...]:
-        controls = {} if self.exit_us else self._controls(() if last else self._granted)
+        """An exit ends the process's own settings, but not its children's."""
+        if self.exit_us:
+            controls = {name: each.settings for name, each in self._in_children().items()}
+        else:
+            controls = self._controls(() if last else self._granted)
         return tuple(
             Duty(name, tuple(sorted(key[:MAX_LABEL_CHARACTERS] for key in keys if key)[:MAX_GROUPS]), True)
             for name, keys in sorted(controls.items())[:MAX_GROUPS]

@@ -114,6 +114,8 @@ class SlotWriters(ABC):
         """After `take`: how far the watermark may move, on the monotonic clock. 0 if not at all."""
         self.is_measuring = self.has_uncounted = False
         """After `take`, as on a `Board`."""
+        self.has_unwatched = False
+        """After the last `take`: some live on, and nobody would tell of their deaths."""
         self.stamped: set[str] = set()
         """After `take`: its rows' experiments. A relay's may be from an earlier relay's grant."""
         self._spool = spool
@@ -206,6 +208,7 @@ class Children(SlotWriters):
         self.board = Board(ChildRoster(_map_roster(spool)))
         self.board.trusted_until_us = clock.monotonic_us() + TRUSTED_US
         self._losses = 0
+        self._has_lost = False
         self._looked_us = clock.monotonic_us()
 
     def post(self, grant_state: GrantState) -> None:
@@ -216,8 +219,12 @@ class Children(SlotWriters):
 
     def _look(self) -> None:
         self.board.trusted_until_us = self._clock.monotonic_us() + TRUSTED_US
-        if (awaited := self.board.awaited_cut >= self.board.next_cut) or self.slots.crowded:
+        if (awaited := self.board.awaited_cut >= self.board.next_cut) or self.slots.crowded or self._is_lost:
             self._cut(awaited)
+
+    @property
+    def _is_lost(self) -> bool:
+        return self.slots.is_lost or self.board.roster.is_lost
 
     def stop(self) -> None:
         super().stop()
@@ -231,6 +238,12 @@ class Children(SlotWriters):
         for child, rows in taken.items():
             self._merge(child, rows, table)
         progress.lost |= not whole
+        self.has_unwatched = last and not board.roster.is_empty
+        if self._is_lost and not self._has_lost:  # Each child now starts a stream of its own.
+            self._has_lost = True
+            self.stop()
+            origin = self._spool.origin
+            progress.clients_dropped += (Dropped(origin.born_us, self._clock.monotonic_us(), 0, origin.node),)
         if table.damaged_rows:
             now_us = self._clock.monotonic_us()
             self._spool.declare(Dropped(self._spool.origin.born_us, now_us + 1, table.damaged_rows))
@@ -256,7 +269,8 @@ class Children(SlotWriters):
             for child in [child for child in {*late, *dropped} if not is_alive(child)]:
                 del late[child], dropped[child]
             self.board.post_losses({child: (late[child], dropped[child]) for child in {*late, *dropped}})
-        self.board.answered_cut = answered_cut
+        if not self._has_lost:
+            self.board.answered_cut = answered_cut
 
 
 def _map_slots(spool: Spool) -> mmap.mmap:

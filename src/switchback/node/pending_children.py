@@ -3,6 +3,8 @@
 Those that are forked under the same settings share the writing end of a pipe, their tie. A child closes it
 once it is on control, or the servers know what it owes. The kernel does so if it ends or runs another
 program. So the parent reads the pipe's end when no child is left, and never while one is frozen.
+
+A parent that is ending waits a moment for that, and then leaves their duty on record.
 """
 
 import asyncio
@@ -12,6 +14,8 @@ from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from switchback.node.stamper import Choice
+
+CHILDREN_WAIT_S = 2
 
 
 class Tie(NamedTuple):
@@ -58,6 +62,11 @@ class PendingChildren:
         untie(self._ties)
         for reading in list(self._controls):
             self._close(reading)
+
+    def add_ties(self, ties: list[Tie]) -> None:
+        """In a new child, which takes them over."""
+        self._ties += ties
+        ties.clear()
 
     def disown(self) -> list[Tie]:
         """In a new child, which gets the tie."""

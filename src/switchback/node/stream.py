@@ -23,7 +23,7 @@ from switchback.node.link.dialer import FIRST_BACKOFF_S
 from switchback.node.pacer import Pacer
 from switchback.node.parent import Children, SlotWriters
 from switchback.node.parent_watch import ParentWatch
-from switchback.node.pending_children import PendingChildren, Tie, untie
+from switchback.node.pending_children import CHILDREN_WAIT_S, PendingChildren, Tie, untie
 from switchback.node.request import RequestSource, StampSet
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.page import Note, Table
@@ -257,9 +257,13 @@ class Stream(GrantHolder):
 
     def _report(self, now_us: int, last: bool) -> CacheReport | None:
         own = NodeReport(self._asked(now_us), halts=self.halts(REREAD_US if self.children else 0))
+        report = CacheReport(node=own) if own.halts or own.asked is not None else None
         if self._flip_reports:
-            return self._flip_reports.report(self.grant_state, now_us, own, last=last)
-        return CacheReport(node=own) if own.halts or own.asked is not None else None
+            report = self._flip_reports.report(self.grant_state, now_us, own, last=last)
+        if self.children and self.children.has_unwatched and (fix := self.grant_state.fix):
+            low_us = fix.at(now_us).low_us
+            report = msgspec.structs.replace(report or CacheReport(), unwatched_us=(low_us, low_us + 1))
+        return report
 
     def _tick(self) -> None:
         """While it cannot send, an idle node piles up no empty batches. It makes one when it can."""
@@ -451,7 +455,7 @@ class Stream(GrantHolder):
         began_us = self._clock.monotonic_us()
         await self._until(lambda: not self._owes_control(), None)
         self._tasks[1].cancel()
-        self.pending_children.forget()
+        await self._until(lambda: not self.pending_children.controls(), CHILDREN_WAIT_S)
         return goodbye_s(timeout_s, self._clock.monotonic_us() - began_us)
 
     @property
@@ -469,6 +473,7 @@ class Stream(GrantHolder):
             self._learn(self.grant_state._replace(experiments=()))
         timeout_s = await self._restore_control(timeout_s)
         self.cut(heartbeat=self.grant_state.fix is not None or self._must_vouch, last=True)
+        self.pending_children.forget()
         self._pacer.stop()
         finished = await self._deliver(self._tasks, timeout_s)
         self._warnings.review_losses(self.recorder)

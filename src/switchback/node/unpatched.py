@@ -45,9 +45,10 @@ def _copy(name: str) -> Any:
 if TYPE_CHECKING:
     import _queue
     import _thread
+    import select as select
     import selectors
 else:
-    _thread, _queue, _, selectors = map(_copy, ("_thread", "_queue", "select", "selectors"))
+    _thread, _queue, select, selectors = map(_copy, ("_thread", "_queue", "select", "selectors"))
 
 Lock = _thread.allocate_lock
 RLock = _thread.RLock

@@ -16,6 +16,7 @@ from switchback.node.spool.batching import keep_between
 from switchback.node.spool.page import Table
 from switchback.node.stamper import GrantState, Settings
 from switchback.relay import waiting
+from switchback.relay.exit_status import ExitStatus
 from switchback.relay.files import ServedFile, span_us
 from switchback.relay.tables import EMPTY, TRUSTED_US, Posting
 from switchback.wire.batch import Dropped
@@ -24,6 +25,8 @@ from switchback.wire.node_report import Names
 
 HELD_BEATS = 10 * SECOND_US // BEAT_US
 """The watermark waits this long for rows that do not move from a client's memory."""
+STATUS_BEATS = 3 * SECOND_US // BEAT_US
+"""And this long for the parent of a client that has ended to reap it."""
 FUTURE_US = 1000
 
 _log = logging.getLogger("switchback")
@@ -40,8 +43,12 @@ class Client:
         """The experiments whose treatment has always failed in its callback."""
         self.posting: Posting | None = None
         self.joined_us = now_us
+        self._has_left = False
+        self.exit_status = ExitStatus()
+        self.gone_us: int | None = None
+        """When it was last known to be alive, once it has let go of its file."""
         self.ended_us: int | None = None
-        """When it was last known to be alive, once it has gone. The next cut is then its last."""
+        """The same, once it is known how it ended. The next cut is then its last."""
         self.is_listed = False
         """Whether the servers have been told of it."""
         self.is_refused = False
@@ -53,7 +60,7 @@ class Client:
         """Those that an earlier relay's spool has yet to deliver."""
         self.earliest_us = 1
         """Rows from before this come too late to be dated truly, so they are dropped."""
-        self._held_since_us = self._held_beats = 0
+        self._held_since_us = self._held_beats = self._gone_beats = 0
         self._flipping: asyncio.Task[None] | None = None
         self._applied: asyncio.Future[str] | None = None
 
@@ -110,7 +117,34 @@ class Client:
             return False
         return not self.file.is_locked()
 
+    @property
+    def has_left(self) -> bool:
+        """It is remembered, since damage to the file then costs nothing more."""
+        self._has_left |= self.file.has_left == 1
+        return self._has_left
+
+    @property
+    def is_serving(self) -> bool:
+        return not (self.gone_us or self.ended_us or self.has_left)
+
+    @property
+    def has_treated_children(self) -> bool:
+        return bool(self.file.has_treated_children) and (self.is_serving or self.file.has_children())
+
+    def awaits_status(self) -> bool:
+        has_closed = self.file.state in (protocol.LEAVING, protocol.STOPPING)
+        return has_closed and self.exit_status.is_coming() and self._gone_beats < STATUS_BEATS
+
+    @property
+    def has_died(self) -> bool:
+        """The one rule for every client of a relay. Ask once it has ended."""
+        state, has_failed = self.file.state, self.exit_status.has_failed
+        if state in (protocol.LEAVING, protocol.STOPPING) and self.gone_us:
+            return state == protocol.LEAVING if has_failed is None else has_failed
+        return state == protocol.OPEN and not self.is_refused
+
     def remove(self) -> None:
+        self.exit_status.close()
         if self.file.state == protocol.NEW:
             waiting.forget(self._hello_path)
         self.file.remove()
@@ -141,6 +175,7 @@ class Client:
 
     def note_beat(self) -> None:
         """Patience is counted in beats, so that the relay's own stall uses none of it."""
+        self._gone_beats += bool(self.gone_us)
         held_since_us = self._unseen_since_us()
         self._held_beats = self._held_beats + 1 if 0 < held_since_us <= self._held_since_us else 0
         self._held_since_us = max(held_since_us, self._held_since_us) if held_since_us > 0 else 0
@@ -148,7 +183,9 @@ class Client:
     def complete_until_us(self, wanted_us: int) -> int:
         """How far the watermark may move. Ask before `take`."""
         held_since_us = self._unseen_since_us()
-        is_awaited = held_since_us > 0 and self._held_beats < HELD_BEATS and not self.ended_us
+        is_awaited = held_since_us > 0 and self._held_beats < HELD_BEATS and self.is_serving
+        if self.gone_us and not self.ended_us:  # No death is dated behind the watermark.
+            wanted_us = min(wanted_us, self.gone_us)
         return min(held_since_us, wanted_us) if is_awaited else wanted_us
 
     def take(self, cuts: int, floor_us: int, clock: Clock) -> tuple[Table, list[Dropped]]:
@@ -173,7 +210,7 @@ class Client:
             file.add_answers(0, 0, too_late)
         if count := too_late + min(max(0, unkept - declared), 1 << 50):
             lost.append(Dropped(floor_us, now_us, count, name))
-        is_passed = has_held and (self._held_beats >= HELD_BEATS or bool(self.ended_us))
+        is_passed = has_held and (self._held_beats >= HELD_BEATS or not self.is_serving)
         if is_passed or self.is_refused:
             lost.append(Dropped(floor_us, now_us, 0, name))
         self.is_passed = is_passed

@@ -21,7 +21,7 @@ from switchback.relay.client import Client
 from switchback.relay.clock import MachineClock
 from switchback.relay.files import ServedFile
 from switchback.relay.tables import EMPTY, TRUSTED_US, Keys, posting_of
-from switchback.relay.waiting import is_locked
+from switchback.relay.waiting import has_children, is_locked
 from switchback.wire.batch import ClientChange, Death, Dropped
 
 CUT_GAP_US = 50_000
@@ -61,6 +61,8 @@ class Clients(SlotWriters):
         """By name, when a client could last be given no file."""
         self._refused: dict[int, protocol.Hello] = {}
         """By a descriptor of its refused file, the hello of a client that may still be writing there."""
+        self._orphans: list[int] = []
+        """Descriptors of ended clients' files, which children that may have treatment still hold."""
         self._taken: list[Client] = []
         self._asked_cut: asyncio.TimerHandle | None = None
 
@@ -72,9 +74,13 @@ class Clients(SlotWriters):
     def has_unheard_callback(self) -> bool:
         """A client connects only from control. So one with no connection may be on any treatment."""
         refused = [*self._refused.values(), *(each.hello for each in self.all.values() if each.is_refused)]
-        return any(hello.applies for hello in refused) or any(
-            each.hello.applies and (not each.flipper or each.file.has_treated_children) for each in self.live
-        )
+        unheard = (each.hello for each in self.all.values() if each.is_serving and not each.flipper)
+        return any(hello.applies for hello in (*refused, *unheard)) or self.has_treated_children
+
+    @property
+    def has_treated_children(self) -> bool:
+        clients = (each for each in self.all.values() if each.hello.applies)
+        return bool(self._orphans) or any(each.has_treated_children for each in clients)
 
     def was_asked(self, experiment: str) -> bool:
         return any(client.has_asked(experiment) for client in self.all.values())
@@ -130,6 +136,9 @@ class Clients(SlotWriters):
         needed_us = now_us + TRUSTED_US + BEAT_US
         if self._posting.until_us < needed_us:
             self.post(self.grant_state)
+        for descriptor in [each for each in self._orphans if not has_children(each)]:
+            self._orphans.remove(descriptor)
+            os.close(descriptor)
         is_crowded = len(self.all) - len(live) >= MAX_ENDED
         for client in live:
             self.used_us = now_us
@@ -165,10 +174,18 @@ class Clients(SlotWriters):
         """A running relay hears of an end at once. A client that was connecting has time to return."""
         if client.file.state == protocol.NEW and self._clock.monotonic_us() - self._began_us < RETURN_WAIT_US:
             return
-        if not client.ended_us and client.has_gone():
+        if not (client.gone_us or client.ended_us) and client.has_gone():
             client.hang_up()
             alive_us = max(client.joined_us, self._looked_us + BEAT_US)
-            client.ended_us = min(alive_us, self._clock.monotonic_us())
+            client.gone_us = min(alive_us, self._clock.monotonic_us())
+        if client.gone_us and not (client.ended_us or client.awaits_status()):
+            client.ended_us = client.gone_us
+
+    def retire_closed(self) -> None:
+        """The relay is stopping. A process that has closed its node and lives on has not died."""
+        for client in self.live:
+            if not client.is_serving:
+                client.ended_us = client.gone_us or self._clock.monotonic_us()
 
     def poll(self) -> None:
         for client in self.all.values():
@@ -243,7 +260,7 @@ class Clients(SlotWriters):
             if not self._listed[name]:
                 del self._listed[name]
                 progress.clients += (ClientChange(name, client.ended_us, has_left=True),)
-            if state == protocol.OPEN and not client.is_refused:
+            if client.has_died:
                 self._spool.note_deaths(Death(name, client.ended_us, self._cut_us))
         return has_joined
 
@@ -253,8 +270,10 @@ class Clients(SlotWriters):
                 del self.all[client.file.path.name]
                 if self.by_key.get(client.hello.key) is client:
                     del self.by_key[client.hello.key]
-                if client.is_refused:
+                if client.is_refused and not client.has_left:
                     self._refused[client.file.duplicate()] = client.hello
+                elif client.has_treated_children:
+                    self._orphans.append(client.file.duplicate())
                 client.remove()
                 continue
             client.file.end_cut()
@@ -262,6 +281,8 @@ class Clients(SlotWriters):
             client.file.reader.free()
             if client.is_passed:
                 client.earliest_us = self._floor_us
+                if client.has_left:  # What it held is named now, and will never come.
+                    client.file.held_since_ns = 0
         self._taken, self._cut_us = [], self._clock.monotonic_us()
 
     def _answer(self, answered_cut: int) -> None:

@@ -1,10 +1,12 @@
 """One cluster's stream in a relay, given its sockets and its disk."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 
-from switchback.clock import boot_id
+from switchback.clock import SECOND_US, boot_id
 from switchback.node.link.config import LinkConfig
+from switchback.node.parent import BEAT_US
 from switchback.node.relayed.protocol import Hello
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.orphans import finish_orphans, new_folder
@@ -58,7 +60,7 @@ class Cluster:
         known = (
             clients.all.get(hello.file.rpartition("/")[2]) if hello.file else clients.by_key.get(hello.key)
         )
-        if known and not known.ended_us:
+        if known and not (known.gone_us or known.ended_us):
             known.hang_up()
             return known
         if known and not hello.file:
@@ -74,13 +76,22 @@ class Cluster:
         clients = self.stream.clients
         for client in clients.live:
             clients.review(client)
-        if clients.live:
+        if any(client.is_serving for client in clients.live):
             await self.stream.hand_over(min(timeout_s, HAND_OVER_S))
         else:
-            await asyncio.wait([self._adopting], timeout=timeout_s / 2)
+            outliving = asyncio.create_task(self._outlive_clients(timeout_s / 4))
+            await asyncio.wait([self._adopting, outliving], timeout=timeout_s / 2)
+            clients.retire_closed()
             self._adopting.cancel()
             await self.stream.close(timeout_s / 2)
         self._adopting.cancel()
+
+    async def _outlive_clients(self, timeout_s: float) -> None:
+        """Those that have closed their nodes are most likely ending, and may yet fail."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while self.stream.clients.live:
+                    await asyncio.sleep(BEAT_US / SECOND_US)
 
     @property
     def has_sent_all(self) -> bool:

@@ -26,7 +26,7 @@ from switchback.node.relayed.protocol import (
 from switchback.node.shared_memory import Word, framed
 from switchback.node.spool.page import WORD_BYTES, Shape, Table, read_entries
 from switchback.node.spool.slots import SlotStates
-from switchback.relay.waiting import is_locked
+from switchback.relay.waiting import has_children, is_locked
 from switchback.wire._columns import sort_rows
 from switchback.wire.labels import MARK, MAX_LABELS
 from switchback.wire.limits import MAX_LABEL_CHARACTERS
@@ -132,6 +132,9 @@ class ServedFile(Header):
 
     def is_locked(self) -> bool:
         return is_locked(self._descriptor)
+
+    def has_children(self) -> bool:
+        return has_children(self._descriptor)
 
     def duplicate(self) -> int:
         """A descriptor that outlasts `remove`."""

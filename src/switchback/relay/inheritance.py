@@ -84,7 +84,7 @@ class Inheritance:
             client = stream.clients.add(record.hello, file)
             client.inherited_rows, client.joined_us = file.unanswered, spool.origin.born_us
             if file.state != protocol.NEW and client.has_gone():
-                client.ended_us = client.joined_us
+                client.gone_us = client.ended_us = client.joined_us
             if cut:
                 spool.inherit_clock(cut.progress)
         now_us = stream.clock.monotonic_us()

@@ -130,6 +130,7 @@ class Relay:
             if is_halted != was_halted:
                 stream.on_halt_file(is_halted)
             is_idle = not stream.clients.all and now_us - stream.clients.used_us > IDLE_US
+            is_idle &= not stream.clients.has_treated_children
             if is_idle and name not in self._options.clusters and cluster.has_sent_all:
                 self._closing.add(task := asyncio.create_task(self._clusters.pop(name).stop(STOP_S)))
                 task.add_done_callback(self._closing.discard)
@@ -196,6 +197,7 @@ class Relay:
         cluster = self._cluster_for(hello, [])
         client = cluster.client_for(hello, self._clients_folder)
         client.lines = lines
+        client.exit_status.watch(lines.socket)
         cluster.stream.serve(client)
         now_ns = self._clock.monotonic_us() * 1000
         lines.send(protocol.Welcome(f"{CLIENTS_NAME}/{client.file.path.name}", now_ns))

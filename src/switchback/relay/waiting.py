@@ -4,6 +4,7 @@ A client locks its hello until it has a file. One that ends before then is named
 """
 
 import contextlib
+import fcntl
 import os
 import time
 from collections.abc import Iterator
@@ -21,6 +22,15 @@ UNREADABLE_S = 10
 def is_locked(descriptor: int) -> bool:
     try:
         os.lockf(descriptor, os.F_TEST, 0)
+    except OSError:
+        return True
+    return False
+
+
+def has_children(descriptor: int) -> bool:
+    """Whether any that a client forked on treatment still share its `flock` of this file."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except OSError:
         return True
     return False

@@ -1,4 +1,4 @@
-// The Go client's driver for the conformance suite. ../../../README.md lists its commands.
+// The Go client's driver for the suites. ../../../README.md lists its commands.
 package main
 
 import (
@@ -7,7 +7,9 @@ import (
 	"errors"
 	"log"
 	"os"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"switchback"
@@ -18,7 +20,7 @@ type command struct {
 	Labels                        map[string]string
 	Applies, Fails                bool
 	Seconds                       float64
-	First, Count, Threads         int
+	First, Count, Threads, Status int
 	Values                        map[string]float64
 }
 
@@ -28,6 +30,7 @@ type driver struct {
 	mu      sync.Mutex
 	flips   [][]any
 	fails   bool
+	cleanUp func()
 }
 
 func (d *driver) onFlip(experiment, arm string, settings switchback.Settings) error {
@@ -77,12 +80,33 @@ func (d *driver) run(c command) any {
 	case "flush":
 		return d.node.Flush(ctx) == nil
 	case "close":
+		return d.node.Close(ctx) == nil
+	case "finish":
 		return d.node.Finish(ctx) == nil
+	case "clean_up":
+		d.cleanUp = func() {
+			if d.node.Close(context.Background()); c.Fails {
+				log.Fatal("planted")
+			}
+		}
+		stopping, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+		context.AfterFunc(stopping, func() { d.exit(0) })
+	case "exit":
+		d.exit(c.Status)
+	case "crash":
+		panic("planted")
+	case "listen":
+		return listen(d.node)
 	case "stats":
 		s := d.node.Stats()
 		return []int64{s.Recorded, s.Acknowledged, s.Late, s.Dropped}
 	}
 	return nil
+}
+
+func (d *driver) exit(status int) {
+	d.cleanUp()
+	os.Exit(status)
 }
 
 func (d *driver) serve(c command) {
@@ -102,7 +126,8 @@ func (d *driver) serve(c command) {
 }
 
 func main() {
-	var d driver
+	d := driver{cleanUp: func() {}}
+	defer func() { d.cleanUp() }()
 	for in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout); in.More(); {
 		var c command
 		if err := in.Decode(&c); err != nil {

@@ -5,6 +5,7 @@ it, and asyncio can hand it to a connection's later requests. So a visit knows w
 then on holds no arm. A forked child would never see it end, so there it has ended already.
 """
 
+import math
 import os
 import sys
 import time
@@ -15,6 +16,9 @@ from switchback.node.integrations.baggage import StampCarrier, joined
 from switchback.node.request import Request
 from switchback.node.sdk import Node
 from switchback.node.stamper import Settings
+
+REFUSALS = 408, 429
+"""With the statuses from 500 on, those by which a server gives up on a sound request."""
 
 running: ContextVar["Visit | None"] = ContextVar("switchback", default=None)
 
@@ -34,6 +38,7 @@ class Visit:
         "node",
         "outer",
         "request",
+        "sees_client",
         "status",
     )
 
@@ -50,6 +55,8 @@ class Visit:
         """Whatever the app does after that is no error: frameworks cancel the handler, or raise in it."""
         self.abandoned = False
         """The client left before the response had ended, so a crash after that shows only here."""
+        self.sees_client = True
+        """If not, `abandoned` is unknown, and a hang-up that does show is an error."""
         self._open_in_pid = os.getpid()
         self._carrier = carrier
         self._baggage = baggage
@@ -62,6 +69,10 @@ class Visit:
     @property
     def ended(self) -> bool:
         return self._open_in_pid != os.getpid()
+
+    @property
+    def age_ms(self) -> float:
+        return (time.perf_counter_ns() - self._began_ns) / 1e6
 
     def end(self) -> None:
         self._open_in_pid = 0
@@ -92,9 +103,10 @@ class Visit:
     def outcome(self, failed: bool) -> dict[str, float]:
         """End it, and give the metrics to record."""
         self.end()
-        latency_ms = (time.perf_counter_ns() - self._began_ns) / 1e6
-        error = self.status >= 500 or (failed and not self.client_left)
-        metrics: dict[str, float] = {"latency_ms": latency_ms, "error": error, "abandoned": self.abandoned}
+        error = self.status >= 500 or self.status in REFUSALS or (failed and not self.client_left)
+        metrics: dict[str, float] = {"latency_ms": self.age_ms, "error": error, "abandoned": self.abandoned}
+        if not self.sees_client:
+            metrics["error"], metrics["abandoned"] = error or self.abandoned, math.nan
         for name, value in list(self.metrics.items()):
             metrics[name if isinstance(name, str) else str(name)] = value
         return metrics

@@ -73,7 +73,7 @@ class RelayClient(Running):
         self._applying: asyncio.Task[None] | None = None
         self._called: protocol.Apply | None = None
         self._wanted_flush = self._sent_flush = self._flushed = 0
-        self._has_crashed = self._is_started = self._is_exiting = False
+        self._has_crashed = self._is_started = self._is_exiting = self._ties_next_child = False
         self._woken = asyncio.Event()
         self._closing: asyncio.Task[bool] | None = None
 
@@ -123,9 +123,12 @@ class RelayClient(Running):
         pending, call = dict(self._pending_controls), self._called
         if in_callback and call and _is_control(call):
             pending.pop(call.experiment, None)
-        if pending and not self._closing:
+        self._ties_next_child = bool(pending and not self._closing)
+        if self._ties_next_child:
             with contextlib.suppress(OSError):
                 self.pending_children.expect(pending)
+                if file := self._recorder.file:
+                    file.expect_children()
             self._post_state()
             self._call_soon(self.pending_children.await_all)
 
@@ -267,6 +270,8 @@ class RelayClient(Running):
         self._pending_controls |= pending_controls
 
     def disown(self, new_sink: Callable[[], RowSink]) -> None:
+        if (file := self._recorder.file) and self._ties_next_child:
+            self.pending_children.add_ties(file.tie)
         self._recorder.disown(new_sink)
         self.connection.disown()
 

@@ -7,7 +7,7 @@ from zlib import crc32
 import msgspec
 
 from switchback.clock import Fix
-from switchback.node._process import survive_truncation
+from switchback.node.guarded_map import GuardedMap
 from switchback.node.shared_memory import Word, unframed
 from switchback.wire.limits import Count, Label, Name
 from switchback.wire.node_report import Names
@@ -29,8 +29,9 @@ END_MARK_AT = TABLES_AT + 2 * TABLE_BYTES
 FILE_BYTES = END_MARK_AT + len(MAGIC)
 """Most of it is a hole."""
 
-NEW, OPEN, CLOSED, IDLE = range(4)
-"""A client's states. One that lets go of its file while it is `OPEN` has died."""
+NEW, OPEN, CLOSED, IDLE, LEAVING, STOPPING = range(6)
+"""A client's states. One that lets go of its file while it is `OPEN` has died. In the last two it has closed
+its node, and its exit status decides. If that cannot be read, only `STOPPING` is in order."""
 
 
 class Header:
@@ -44,7 +45,7 @@ class Header:
     dropped = Word(7)
 
     state = Word(8)
-    """The client writes this word and the next five."""
+    """The client writes this word and the next six."""
     held_since_ns = Word(9)
     """The time of the oldest row that waits in its memory, or 0."""
     unkept = Word(10)
@@ -52,13 +53,14 @@ class Header:
     has_uncounted = Word(11)
     has_treated_children = Word(12)
     """Some that it has forked may have a callback's treatment, and cannot say so yet."""
+    has_left = Word(13)
+    """It is on control and records no more, and keeps the file only to show how its process ends."""
     claimed = Word(32)
     """How many slots the client has claimed. Damage can make one look free."""
 
     def __init__(self, descriptor: int) -> None:
         """Raises OSError, or ValueError for a file that is not a client's."""
-        self.memory = mmap.mmap(descriptor, FILE_BYTES)
-        self._guard = survive_truncation(self.memory)
+        self.memory = GuardedMap(descriptor, FILE_BYTES)
         self.memory.madvise(mmap.MADV_RANDOM)  # Or else each fault would fill the holes around it.
         if self.memory[: len(MAGIC)] != MAGIC:
             raise ValueError(f"it does not begin with {MAGIC.decode()}")

@@ -11,6 +11,7 @@ from pathlib import Path
 from switchback.node import unpatched
 from switchback.node._request import Appender
 from switchback.node.exits import wait_for_the_end
+from switchback.node.pending_children import Tie, untie
 from switchback.node.relayed.protocol import SLOT_BYTES, Header
 from switchback.node.spool.page import Note, Shape, Writer, definition, note_entry
 from switchback.node.spool.recorder import SPILL_BYTES, RowSink
@@ -26,7 +27,9 @@ class ClientFile(Header):
     """The relay takes its lock as a sign of life."""
 
     def __init__(self, folder: Path, name: str) -> None:
-        self.name = name
+        self.name, self._path = name, folder / name
+        self.tie: list[Tie] = []
+        """A second lock, which children that are forked on treatment hold after this process has ended."""
         self._descriptor = os.open(folder / name, os.O_RDWR)
         try:
             super().__init__(self._descriptor)
@@ -35,8 +38,16 @@ class ClientFile(Header):
             self.release()
             raise
 
+    def expect_children(self) -> None:
+        """Raises OSError. It stays open, since to close any descriptor of the file would end both locks."""
+        if not self.tie:
+            descriptor = os.open(self._path, os.O_RDONLY)
+            self.tie.append(Tie(descriptor, os.fstat(descriptor)))
+            fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+
     def release(self) -> None:
         """The memory stays mapped for as long as a request may use it."""
+        untie(self.tie)
         descriptor, self._descriptor = self._descriptor, -1
         if descriptor >= 0:
             os.close(descriptor)

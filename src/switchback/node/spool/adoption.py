@@ -143,7 +143,7 @@ class Orphan:
                 # Children may be alive, so their slots are sealed and not just read.
                 with folder.map_existing(SLOTS_NAME) as memory:
                     whole &= (slots := Slots(memory)).fit(progress.child_cuts)
-                    whole &= slots.take(table, progress.child_cuts, last=True)[1]
+                    whole &= slots.take(table, progress.child_cuts, last=True)[1] and not slots.is_lost
         except (OSError, ValueError):
             whole = False
         # A row's time is its last word, so one that the kill cut short has none.

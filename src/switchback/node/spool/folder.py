@@ -15,6 +15,7 @@ from typing import ClassVar, Protocol
 
 from switchback.node import unpatched
 from switchback.node._process import copies_on_write
+from switchback.node.guarded_map import GuardedMap
 from switchback.node.spool.page import anonymous_memory
 from switchback.node.spool.usage import BLOCK_BYTES, Usage, disk_bytes
 
@@ -181,18 +182,18 @@ class DiskFolder:
                 os.close(appending[1])
 
     def map(self, name: str, size_bytes: int) -> mmap.mmap:
-        if copies_on_write(self.descriptor):  # It reserves nothing, so a full disk would kill the process.
+        if copies_on_write(self.descriptor):  # It reserves nothing, so a full disk would lose the rows.
             raise OSError(errno.ENOTSUP, "a file on a copy-on-write file system is not safe to map")
         self._reserve(size_bytes)
         descriptor = self._open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL)
         try:
-            # Writing to a hole in a mapped file on a full disk would kill the process with SIGBUS. Real
-            # zeros reserve the space as fallocate would, and also spare requests most of their page faults.
+            # Writing to a hole in a mapped file on a full disk would lose the file's rows. Real zeros
+            # reserve the space as fallocate would, and also spare requests most of their page faults.
             left_bytes = size_bytes
             while left_bytes:
                 whole, rest_bytes = divmod(left_bytes, len(_ZEROS))
                 left_bytes -= os.writev(descriptor, [_ZEROS] * whole + [_ZEROS[:rest_bytes]])
-            memory = mmap.mmap(descriptor, size_bytes)
+            memory = GuardedMap(descriptor, size_bytes, self.path / name)
             if size_bytes <= _MAX_POPULATED_BYTES:
                 with contextlib.suppress(OSError):  # Only advice, which Linux has taken since 5.14.
                     memory.madvise(_MADV_POPULATE_WRITE)
@@ -206,7 +207,7 @@ class DiskFolder:
 
     def map_existing(self, name: str) -> mmap.mmap:
         with open(name, "r+b", opener=self._open) as file:
-            return mmap.mmap(file.fileno(), 0)
+            return GuardedMap(file.fileno(), 0)
 
     def remove(self, name: str) -> None:
         if self._appending and self._appending[0] == name:

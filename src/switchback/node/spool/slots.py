@@ -17,6 +17,7 @@ import os
 import struct
 
 from switchback.node._request import compare_and_swap, extend_check
+from switchback.node.guarded_map import is_lost
 from switchback.node.spool.page import (
     CHECK_BYTES,
     CHECK_HEAD,
@@ -127,6 +128,11 @@ class Slots(SlotStates):
     def __init__(self, memory: mmap.mmap | memoryview) -> None:
         super().__init__(memory, SLOT_BYTES)
 
+    @property
+    def is_lost(self) -> bool:
+        """Their file has failed this process, which no longer shares them with any other."""
+        return is_lost(self._memory)
+
     def mark_ends(self) -> None:
         """For the parent, before any fork."""
         for start in self._starts:
@@ -156,7 +162,7 @@ class Slots(SlotStates):
                 memory, start, (now := self._state(start)), now & ~_BUSY
             ):
                 pass
-        return committed
+        return committed and not self.is_lost
 
     def _copy(self, first: int, length_bytes: int, data: bytes) -> None:
         """The check word of the committed entries stays, since the slot may be sealed at any instant."""

@@ -46,10 +46,13 @@ final class ClientFile {
     static final int STATE = 64;
     static final int HELD_SINCE_NS = 72;
     static final int UNKEPT = 80;
+    static final int HAS_LEFT = 104;
     static final int CLAIMED = 256;
 
     static final long OPEN = 1;
     static final long CLOSED = 2;
+    static final long LEAVING = 4;
+    static final long STOPPING = 5;
 
     private static final long BUSY = 1 << 12;
     private static final long UNREAD = Long.MIN_VALUE + 1;

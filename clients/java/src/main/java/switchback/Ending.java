@@ -1,18 +1,20 @@
 package switchback;
 
 import java.lang.System.Logger.Level;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Whether the process ends in order. The JVM tells no hook of its status, and a failing one runs its hooks too.
+ * How the process ends. The JVM tells no hook of its status, and a failing one runs its hooks too. So a closed node
+ * keeps its file until the process ends, and the relay then asks the kernel for the status.
  *
- * <p>It is in order if the process was asked to stop by a signal, if its last thread has ended and {@code main} threw
- * nothing, or if it says that it has finished. After any other close the file stays open for a while, and the relay
- * counts a process that ends by then as a death.
+ * <p>Where that cannot tell, an end is in order if the process was asked to stop by a signal, if its last thread has
+ * ended and {@code main} threw nothing, or if it says that it has finished.
  */
 final class Ending {
-    private static final long OUTLIVES_CLOSE_S = 5;
+    /** The last node that was closed, for each relay and cluster. */
+    private static final Map<List<Object>, Ending> KEPT = new ConcurrentHashMap<>();
 
     private static volatile boolean hasMainFailed;
 
@@ -28,13 +30,24 @@ final class Ending {
         }
     }
 
+    private final List<Object> place;
+    private final Thread hook = new Thread(this::review);
     private volatile boolean hasFinished;
+    private ClientFile kept;
+
+    Ending(Options options) {
+        place = List.of(options.relay(), options.cluster());
+    }
 
     void noteFinished() {
         hasFinished = true;
     }
 
-    boolean isInOrder() {
+    long state() {
+        return isInOrder() ? ClientFile.STOPPING : ClientFile.LEAVING;
+    }
+
+    private boolean isInOrder() {
         if (hasFinished) {
             return true;
         }
@@ -51,32 +64,44 @@ final class Ending {
         return false;
     }
 
-    /** Lets go of the file, at once or when it is known that the process has not failed. */
+    /** Says that the node is on control and records no more. */
     void leave(ClientFile file) {
-        if (isInOrder()) {
-            release(file);
-            return;
+        synchronized (this) {
+            kept = file;
+            file.store(ClientFile.STATE, state());
+            file.store(ClientFile.HAS_LEFT, 1);
+            unlessExiting(() -> Runtime.getRuntime().addShutdownHook(hook));
         }
-        Thread hook = new Thread(() -> {
-            if (isInOrder()) {
-                release(file);
-            }
-        });
-        try {
-            Runtime.getRuntime().addShutdownHook(hook);
-        } catch (IllegalStateException error) {
-            Node.logger().log(Level.DEBUG, "The process is exiting unasked, which counts as a death.", error);
-            return;
-        }
-        CompletableFuture.delayedExecutor(OUTLIVES_CLOSE_S, TimeUnit.SECONDS, Runnable::run)
-                .execute(() -> {
-                    Runtime.getRuntime().removeShutdownHook(hook); // It throws if the process is exiting by now.
-                    release(file);
-                });
+        relieve(KEPT.put(place, this));
     }
 
-    private static void release(ClientFile file) {
-        file.store(ClientFile.STATE, ClientFile.CLOSED);
-        file.release();
+    /** Call it once this node has a file, which will show how the process ends. */
+    void relieveEarlier() {
+        relieve(KEPT.remove(place));
+    }
+
+    private synchronized void review() {
+        if (kept != null && isInOrder()) {
+            kept.store(ClientFile.STATE, ClientFile.STOPPING);
+        }
+    }
+
+    private static void relieve(Ending earlier) {
+        if (earlier != null) {
+            synchronized (earlier) {
+                earlier.kept.store(ClientFile.STATE, ClientFile.CLOSED);
+                earlier.kept.release();
+                earlier.kept = null;
+            }
+            unlessExiting(() -> Runtime.getRuntime().removeShutdownHook(earlier.hook));
+        }
+    }
+
+    private static void unlessExiting(Runnable changeHooks) {
+        try {
+            changeHooks.run();
+        } catch (IllegalStateException error) {
+            Node.logger().log(Level.DEBUG, "The process is exiting already.", error);
+        }
     }
 }

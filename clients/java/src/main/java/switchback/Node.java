@@ -96,8 +96,9 @@ public final class Node implements AutoCloseable {
     /**
      * Puts the listener on control, flushes, and leaves the relay. Later requests run control, and are dropped.
      *
-     * <p>A process that ends without this counts as a death. So does one that ends within five seconds by an uncaught
-     * exception in {@code main}, or by {@code System.exit} with no signal. See {@link #finish}.
+     * <p>A process that ends without this counts as a death. So does one that later fails, by its exit status. Where
+     * the relay cannot read that, an uncaught exception in {@code main} is a death, and so is {@code System.exit} with no
+     * signal. See {@link #finish}.
      *
      * @param timeout how long to wait. After that the relay still delivers all that has reached it, the listener is
      *     still retried, and a halt waits for it.
@@ -108,8 +109,8 @@ public final class Node implements AutoCloseable {
     }
 
     /**
-     * Is as {@link #close(Duration)}, for a process that has not failed and is about to call {@code System.exit}. Its end
-     * is no death.
+     * Is as {@link #close(Duration)}, for a process that has not failed and is about to call {@code System.exit}. Where
+     * the relay cannot read its exit status, its end is then no death.
      *
      * @param timeout how long to wait
      * @return as {@link #flush} does

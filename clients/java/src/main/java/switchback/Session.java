@@ -27,7 +27,7 @@ final class Session {
     final Rows rows;
     final Pins pins;
     final Reporter reporter;
-    final Ending ending = new Ending();
+    final Ending ending;
 
     private final Options options;
     private final Selector selector;
@@ -47,6 +47,7 @@ final class Session {
 
     Session(Options options) {
         this.options = options;
+        ending = new Ending(options);
         try {
             selector = Selector.open();
         } catch (IOException error) {
@@ -136,9 +137,7 @@ final class Session {
     /** The node stays until its listener is on control, though {@code close} returns in time. */
     private void releaseCloser() {
         if (isOverdue() && callback.mayBeOffControl() && !closeResult.isDone()) {
-            if (ending.isInOrder()) {
-                rows.file().store(ClientFile.STATE, ClientFile.CLOSED); // The process may well end now.
-            }
+            rows.file().store(ClientFile.STATE, ending.state()); // The process may well end now.
             closeResult.complete(false);
             Node.logger().log(Level.WARNING, "The node stays open until onFlip has restored control.");
         }
@@ -245,6 +244,7 @@ final class Session {
             rows.use(file);
             file.store(ClientFile.STATE, ClientFile.OPEN);
             hello.stopWaiting(false);
+            ending.relieveEarlier();
         }
         if (closeByNs.get() == NEVER) {
             pins.follow(file);

@@ -6,7 +6,7 @@ import java.util.Map;
  * The HTTP request that a filter is measuring. It is safe for concurrent use.
  *
  * <p>It records {@code latency_ms}, {@code error} and {@code abandoned}. {@link HttpFilter} makes one for the JDK's
- * server. docs/relay.md has a filter for servlets.
+ * server, and {@code switchback.servlet.SwitchbackFilter} for a servlet container.
  */
 public final class Visit implements AutoCloseable {
     private static final ThreadLocal<Visit> CURRENT = new ThreadLocal<>();
@@ -95,12 +95,12 @@ public final class Visit implements AutoCloseable {
     /**
      * Says how it was answered. A visit that closes with no status, as after an exception, is an error.
      *
-     * @param code the HTTP status, which is an error from 500 on
+     * @param code the HTTP status, which is an error if it is 408, 429, or 500 or more
      * @return this visit
      */
     public synchronized Visit status(int code) {
         hasStatus = true;
-        hasFailed |= code >= 500 && !isAbandoned;
+        hasFailed |= (code >= 500 || code == 408 || code == 429) && !isAbandoned;
         return this;
     }
 
@@ -117,6 +117,17 @@ public final class Visit implements AutoCloseable {
     /** Leaves it unmeasured on purpose, as for a WebSocket. */
     public synchronized void discard() {
         request.discard();
+    }
+
+    /**
+     * Makes it this thread's current one for a while, as on a thread of a pool.
+     *
+     * @return what to run afterwards, on the same thread
+     */
+    public Runnable attach() {
+        Visit earlier = CURRENT.get();
+        CURRENT.set(this);
+        return () -> CURRENT.set(earlier);
     }
 
     /** Frees this thread of a visit that another will answer and close. */

@@ -67,7 +67,7 @@ final class ClientTest {
     void testLayout() throws Exception {
         Settings offsets = fixture("offsets");
         for (String name :
-                "trusted_until_ns lead_ns table_number slots acknowledged late dropped state held_since_ns unkept claimed"
+                "trusted_until_ns lead_ns table_number slots acknowledged late dropped state held_since_ns unkept has_left claimed"
                         .split(" ")) {
             check(
                     offsets.getInt(name, 0),
@@ -238,23 +238,6 @@ final class ClientTest {
         check(List.of(false, false), List.of(node.flush(Duration.ofDays(1)), node.awaitReady(Duration.ofDays(1))));
     }
 
-    void testTheFilterTellsErrorsFromAbandonedRequests() throws Exception {
-        serve("/health", exchange -> exchange.sendResponseHeaders(200, -1));
-        serve("/absent", exchange -> exchange.sendResponseHeaders(404, -1));
-        serve("/failed", exchange -> exchange.sendResponseHeaders(503, -1));
-        serve("/threw", exchange -> {
-            throw new IOException("the database is away");
-        });
-        serve("/abandoned", exchange -> {
-            for (exchange.sendResponseHeaders(200, 0); ; ) {
-                exchange.getResponseBody().write(new byte[4096]);
-            }
-        });
-        check(
-                "[[0.0, 0.0], [1.0, 0.0], [1.0, 0.0], [0.0, 1.0]]",
-                rows().stream().map(row -> row.subList(1, 3)).toList().toString());
-    }
-
     void testABodyThatDoesNotFitItsLengthIsAnErrorAndNoHangUp() throws Exception {
         for (int bytes : List.of(5, 4, 6)) {
             serve("/sized", exchange -> {
@@ -329,10 +312,6 @@ final class ClientTest {
         Socket client = new Socket("127.0.0.1", server.getAddress().getPort());
         try {
             client.getOutputStream().write(("GET " + route + " HTTP/1.1\r\n\r\n").getBytes(UTF_8));
-            if (route.equals("/abandoned")) {
-                client.getInputStream().read();
-                client.close();
-            }
             ended.get();
         } finally {
             client.close();

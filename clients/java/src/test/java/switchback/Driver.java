@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** The driver for the conformance suite. clients/README.md lists its commands. */
+/** The driver for the suites. clients/README.md lists its commands. */
 final class Driver {
     private final List<Object> flips = new CopyOnWriteArrayList<>();
     private volatile boolean fails;
@@ -32,7 +32,30 @@ final class Driver {
             case "connect" -> connect(command);
             case "ready" -> node.awaitReady(timeout);
             case "flush" -> node.flush(timeout);
-            case "close" -> node.finish(timeout);
+            case "close" -> node.close(timeout);
+            case "finish" -> node.finish(timeout);
+            case "clean_up" -> {
+                Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                    node.close(timeout);
+                    if (command.getBoolean("fails", false)) {
+                        Runtime.getRuntime().halt(1);
+                    }
+                }));
+                yield null;
+            }
+            case "exit" -> {
+                System.exit(command.getInt("status", 0));
+                yield null;
+            }
+            case "crash" -> throw new IllegalStateException("planted");
+            case "listen" -> {
+                String server = command.getString("server", "");
+                yield server.equals("jdk")
+                        ? Routes.listen(node)
+                        : Class.forName("switchback.Servlets")
+                                .getDeclaredMethod("listen", Node.class, String.class)
+                                .invoke(null, node, server);
+            }
             case "begin" -> {
                 String experiment = command.getString("experiment", "");
                 request = node.begin();

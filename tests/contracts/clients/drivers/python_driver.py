@@ -1,6 +1,8 @@
-"""The Python client's driver for the conformance suite. clients/README.md lists its commands."""
+"""The Python client's driver for the suites. clients/README.md lists its commands."""
 
+import atexit
 import json
+import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -57,6 +59,23 @@ class Driver:
 
     def close(self, seconds):
         return self.node.close(seconds)
+
+    finish = close
+
+    def clean_up(self, seconds, fails=False):
+        atexit.register(self.node.close, seconds)
+        signal.signal(signal.SIGTERM, lambda *_: (self.node.close(seconds), sys.exit(int(fails))))
+
+    def exit(self, status):
+        sys.exit(status)
+
+    def crash(self):
+        raise RuntimeError("planted")
+
+    def listen(self, server):
+        from python_routes import listen
+
+        return listen(self.node, server)
 
     def stats(self):
         stats = self.node.stats()

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"switchback"
+)
+
+func listen(node *switchback.Node) int {
+	listener, _ := net.Listen("tcp", "127.0.0.1:0")
+	go http.Serve(listener, node.Middleware(http.HandlerFunc(answer), "/health"))
+	return listener.Addr().(*net.TCPAddr).Port
+}
+
+func answer(w http.ResponseWriter, r *http.Request) {
+	route, visit := r.URL.Path[1:], switchback.Current(r.Context())
+	n, _ := strconv.Atoi(r.URL.RawQuery)
+	visit.Set(switchback.Metric("n", float64(n)), switchback.Flag("treated", visit.Arm("eviction") != switchback.Control))
+	w.Header().Set("Content-Length", "5")
+	switch route {
+	case "raise":
+		panic(http.ErrAbortHandler)
+	case "drop":
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		conn.Close()
+		return
+	case "chunks", "break", "endless":
+		w.Header().Del("Content-Length")
+		for ok := true; ok; ok = route == "endless" && r.Context().Err() == nil {
+			io.WriteString(w, "fares")
+			http.NewResponseController(w).Flush()
+		}
+		if route == "break" {
+			panic(http.ErrAbortHandler)
+		}
+		return
+	case "short":
+		w.Header().Set("Content-Length", "6")
+	case "pause":
+		time.Sleep(100 * time.Millisecond)
+	case "outlast":
+		<-r.Context().Done()
+	}
+	if status, err := strconv.Atoi(route); err == nil {
+		w.WriteHeader(status)
+	}
+	io.WriteString(w, "fares")
+}

@@ -1,0 +1,116 @@
+package switchback;
+
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.http.HttpServlet;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.apache.catalina.Context;
+import org.apache.catalina.Wrapper;
+import org.apache.catalina.startup.Tomcat;
+import org.apache.tomcat.util.descriptor.web.FilterDef;
+import org.apache.tomcat.util.descriptor.web.FilterMap;
+import switchback.servlet.SwitchbackFilter;
+
+/** The contract's routes in a real Tomcat, for {@link Driver}. Each manner answers them in another way. */
+final class Servlets extends HttpServlet {
+    private static final long serialVersionUID = 1;
+    private static final String FIVE_BYTES = "tél.";
+
+    private final String manner;
+
+    private Servlets(String manner) {
+        this.manner = manner;
+    }
+
+    static int listen(Node node, String manner) throws Exception {
+        Tomcat tomcat = new Tomcat();
+        tomcat.setBaseDir(Path.of(System.getenv("SWITCHBACK_RELAY"), manner).toString());
+        tomcat.setPort(0);
+        tomcat.getConnector().setProperty("address", "127.0.0.1");
+        Context context = tomcat.addContext("", null);
+        Wrapper servlet = Tomcat.addServlet(context, "routes", new Servlets(manner));
+        servlet.setAsyncSupported(true);
+        servlet.addMapping("/");
+        FilterDef filter = new FilterDef();
+        filter.setFilterName("switchback");
+        filter.setAsyncSupported("true");
+        filter.setFilter(new SwitchbackFilter(node, "/health"));
+        context.addFilterDef(filter);
+        FilterMap map = new FilterMap();
+        map.setFilterName("switchback");
+        map.addURLPattern("/*");
+        map.setDispatcher("REQUEST");
+        map.setDispatcher("ASYNC");
+        context.addFilterMap(map);
+        tomcat.start();
+        return tomcat.getConnector().getLocalPort();
+    }
+
+    @Override
+    protected void service(HttpServletRequest request, HttpServletResponse response) throws IOException {
+        boolean isFirst = request.getDispatcherType() == DispatcherType.REQUEST;
+        if (manner.equals("servlet-dispatch") && isFirst) {
+            AsyncContext later = request.startAsync(request, response);
+            later.start(later::dispatch);
+            return;
+        }
+        String route = request.getServletPath().substring(1);
+        Routes.note(Visit.current(), request.getQueryString());
+        if (route.equals("drop")) {
+            request.startAsync().setTimeout(1);
+        } else if (manner.equals("servlet-async")) {
+            AsyncContext later = request.startAsync();
+            later.setTimeout(route.equals("raise") || route.equals("break") ? 1000 : 0); // Those never complete.
+            later.start(() -> {
+                try {
+                    answer(route, (HttpServletResponse) later.getResponse());
+                } catch (IOException error) {
+                    throw new UncheckedIOException(error);
+                }
+                later.complete();
+            });
+        } else {
+            answer(route, response);
+        }
+    }
+
+    private void answer(String route, HttpServletResponse response) throws IOException {
+        response.setCharacterEncoding("UTF-8");
+        switch (route) {
+            case "raise" -> throw new IllegalStateException("planted");
+            case "chunks", "break", "endless" -> {
+                do {
+                    write(response);
+                } while (route.equals("endless"));
+                if (route.equals("break")) {
+                    throw new IllegalStateException("planted");
+                }
+            }
+            default -> {
+                Routes.pauseIfAsked(route);
+                response.setStatus(Routes.statusOf(route));
+                response.setHeader("Content-Length", route.equals("short") ? "6" : "5");
+                write(response);
+            }
+        }
+    }
+
+    private void write(HttpServletResponse response) throws IOException {
+        if (manner.equals("servlet-writer")) {
+            PrintWriter writer = response.getWriter();
+            writer.print(FIVE_BYTES);
+            if (writer.checkError()) {
+                throw new IOException("the client has gone");
+            }
+        } else {
+            response.getOutputStream().write(FIVE_BYTES.getBytes(StandardCharsets.UTF_8));
+            response.getOutputStream().flush();
+        }
+    }
+}
