@@ -26,7 +26,8 @@ def test_a_running_experiment_stays_taken_for_a_lease_after_the_restore():
     assert ended.loss.first_blocks == {"a": 9, "b": 12} and ended.halted_us == T0 + 9 * BLOCK_US
     assert [ended.is_lost("b", block) for block in (11, 12)] == [False, True]
     assert ended.end_us >= ended.leases_end_us > now_us + ended.experiment.lease_us
-    assert Schedule(ended).grant("a", now_us).halted
+    grant = Schedule(ended).grant("a", now_us)
+    assert (grant.expires_us, grant.suspended, grant.halted, len(grant.pauses)) == (0, True, False, 1)
     assert end_by_restore(ended, {"a": ended.blocks, "b": ended.blocks}, now_us + S) is ended
 
 

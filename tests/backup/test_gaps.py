@@ -1,5 +1,7 @@
 """An experiment that goes on after some of its blocks were lost."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -9,6 +11,7 @@ from switchback.schedule import changes
 from switchback.schedule.grants import Schedule
 from switchback.schedule.versions import decode_history
 from switchback.server.halting.announcements import Announced
+from switchback.server.results import halted
 from switchback.server.results.exposure import exposures
 from tests.backup.test_epoch import BLOCK_US, T0, history
 
@@ -44,10 +47,26 @@ def test_it_waits_for_the_old_leases_and_needs_a_pair_to_run():
         resumed(stopped(blocks=202))
 
 
-def test_a_halt_from_before_the_restore_is_final():
+def test_a_halt_is_final_whether_it_came_before_the_restore_or_after():
     before = changes.halt(replace(history(blocks=1000), horizon=60), T0 + 13 * BLOCK_US, "me")
-    with pytest.raises(InputError, match="which is final"):
-        resumed(changes.end_by_restore(before, {"a": 9, "b": 12}, RESTORED_US))
+    after = changes.halt(stopped(), RESTORED_US + 1, "me")
+    assert Schedule(after).grant("a", RESTORED_US).halted
+    for each in changes.end_by_restore(before, {"a": 9, "b": 12}, RESTORED_US), after:
+        with pytest.raises(InputError, match="which is final"):
+            resumed(each)
+
+
+def test_status_advises_no_halt_of_a_run_that_could_be_resumed(monkeypatch):
+    monkeypatch.setattr(halted, "exposures_of", lambda *_: [Mock(text="A cache has not confirmed control.")])
+    for_good = replace(stopped(), loss=replace(stopped().loss, halted_us=RESTORED_US))
+    catalog = Mock(histories={"e": stopped(), "f": for_good}, now=lambda: Mock(middle_us=RESTORED_US))
+    assert [concern.command for concern in halted.of_halts(catalog, [])] == ["", "switchback halt f"]
+
+
+def test_a_resume_tells_nodes_that_the_restore_s_pause_is_lifted():
+    (name,) = Schedule(stopped()).grant("a", RESTORED_US).pauses
+    grant = Schedule(resumed(stopped())).grant("a", LATER_US)
+    assert (grant.pauses, grant.lifted, grant.suspended) == ((), (name,), False)
 
 
 def test_a_halt_of_a_restored_run_keeps_the_warning_of_lost_edits():

@@ -212,3 +212,34 @@ def test_damage_and_interruptions_change_nothing(one_server, other, cli, tmp_pat
     assert seals("eviction") == original
     assert Client().get("/v1/experiments/eviction")["state"] == "finished"
     cli("audit", "eviction")
+
+
+def test_an_experiment_is_resumed_with_the_nodes_that_lived_through_the_restore(one_server, cli, tmp_path):
+    install = one_server
+    with traffic(tmp_path / "spool") as nodes:
+        create("e", {"policy": "lru"}, {"policy": "lfu"}, blocks=600, lease_us=8_000_000)
+        sealed_everywhere("e", 3)
+        cli("backup", tmp_path / "backup")
+        sealed_everywhere("e", max(block for _, block in seals("e")) + 1)
+        install.kill("s1")
+        shutil.rmtree(install.folder / "data")
+        cli("restore", tmp_path / "backup", install.folder)
+        assert "`switchback resume e`" in cli("status").stdout
+        restored = seals("e")
+        until(lambda: all(node.stats().connected for node in nodes))
+        until(lambda: cli("resume", "e", check=False).returncode == 0)
+        (gap,) = Client().get("/v1/experiments/e")["gaps"]
+        end = gap["end_block"]
+        until(
+            lambda: (
+                len({(c, s.arm) for (c, b), s in seals("e").items() if b >= end and s.counts.included}) == 4
+            )
+        )
+    assert {place: seal for place, seal in seals("e").items() if place[1] < end} == restored
+    assert Client().get(f"/v1/experiments/e/clusters/cache-01/blocks/{end - 1}", type=Story).state == "lost"
+    assert "Lost in a restore" in cli("blocks", "e").stdout
+    results = json.loads(cli("results", "e", "--json").stdout)
+    assert results["seals"]["last_block"] > end and "lost blocks in" in str(results["notes"])
+    assert "resume" in cli("history", "e").stdout
+    cli("audit", "e")
+    cli("export", "e", tmp_path / "export")

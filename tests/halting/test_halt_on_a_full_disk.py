@@ -86,7 +86,6 @@ async def test_an_agent_confirms_control_while_the_disk_is_full(said, is_named):
     assert bool(owner_s_reach(world).owing) == is_named
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its receipt waits in its spool.")
 @simulated
 async def test_a_node_that_has_used_up_its_credit_confirms_a_halt_while_the_disk_is_full():
     world = await serving(1, nodes=1, block_us=3600 * S)

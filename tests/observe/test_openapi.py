@@ -82,6 +82,11 @@ def test_the_server(one_server, tmp_path):
     incident = {"from_us": 0, "to_us": experiment["start_us"] + 1, "reason": "x"}
     api.ask("POST", ROOT + "/set-aside", incident, name="e")
     assert api.ask("GET", "/v1/totals")[0] == 400
+    for prefix, named in ("/v1", {}), (ROOT, {"name": "e"}):
+        _, paused = api.ask("POST", prefix + "/pause", {"reason": "x"}, **named)
+        api.ask("GET", "/v1/receipts", query=f"experiment=e&pause={paused['pause']}&explain=1")
+        api.ask("POST", prefix + "/resume", {}, **named)
+    api.ask("POST", "/v1/alertmanager", {"alerts": [{"status": "firing"}]})
     api.ask("POST", ROOT + "/halt", name="e")
     api.ask("POST", "/v1/retention", {"keep_us": None})
     api.ask("POST", "/v1/clock", {})

@@ -14,7 +14,7 @@ from switchback.config import ClientConfig
 from switchback.deploy import certificates
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import Halts
-from switchback.server.http import base, credentials, experiments
+from switchback.server.http import base, credentials, experiments, pauses
 from tests.schedule.world import World
 
 TOKENS = {role: f"first-{role}" for role in ("node", "reader", "admin")}
@@ -31,8 +31,10 @@ async def no_exposure(_: web.Request) -> web.Response:
 def application(world: World, folder: Path, *more: web.RouteDef) -> web.Application:
     catalog = world.server(FIRST_TOKENS)
     halts = Halts(catalog)
+    disk = HaltDisk(halts, folder)
     routes = [
-        *experiments.routes(catalog, halts, HaltDisk(halts, folder)),
+        *experiments.routes(catalog, halts, disk),
+        *pauses.routes(catalog, halts, disk),
         *credentials.routes(catalog),
         web.get("/v1/experiments/{name}/exposure", no_exposure),
         *more,

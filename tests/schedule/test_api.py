@@ -231,15 +231,17 @@ async def test_two_admins_cannot_revoke_each_other_at_once(world, ask, seed):
     assert answers.count(None) == 1 and any("last admin" in str(answer) for answer in answers)
 
 
-async def test_a_halt_credential_halts_and_does_nothing_else(ask):
+async def test_a_halt_credential_halts_and_lists_and_changes_nothing_else(ask):
     assert (await ask("/v1/credentials", {"sha256": token_hash("pager"), "role": "halt"}))[0] == 200
     await ask("/v1/experiments", {"experiment": experiment()})
     for path, body in (
-        ("/v1/experiments", None),
-        ("/v1/status", None),
+        ("/v1/histories", None),
         ("/v1/credentials", None),
         ("/v1/experiments/eviction/edit", {"experiment": experiment(seed=2)}),
+        ("/v1/experiments/eviction/resume", {}),
+        ("/v1/resume", {}),
     ):
         assert (await ask(path, body, "pager"))[0] == 403
+    assert (await ask("/v1/experiments", None, "pager"))[0] == 200
     status, summary = await ask("/v1/experiments/eviction/halt", {}, "pager")
     assert (status, summary["state"]) == (200, "halted")

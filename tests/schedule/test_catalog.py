@@ -311,7 +311,7 @@ async def test_a_full_history_refuses_edits_but_runs_and_halts(world, clusters):
         lambda data: data[:-9],
         lambda data: b"\xff" + data,
         lambda data: data.replace(b'"seed":1', b'"seed":2'),
-        lambda data: data.replace(b'"format":1', b'"format":2'),
+        lambda data: data.replace(b'"format":1', b'"format":3'),
         lambda data: data.replace(b'"horizon":4', b'"horizon":5'),
     ],
 )

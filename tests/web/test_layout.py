@@ -89,7 +89,7 @@ def test_a_restore_and_a_verdict_from_the_long_holds_are_named(page, tmp_path):
     held = replace(view.results.metrics[0], basis="long_holds", effect=1.0, low=0.5, high=1.5)
     results = replace(view.results, basis="long_holds", metrics=(held, *view.results.metrics[1:]))
     opened(page, replace(view, results=results), tmp_path)
-    expect(page.locator(".title .badge")).to_have_text("Ended by a restore")
+    expect(page.locator(".title .badge")).to_have_text("Paused by a restore")
     expect(page.locator(".legend")).to_contain_text("lost (8)")
     expect(page.locator("#answer")).to_contain_text("from the long holds")
     expect(page.locator("#over-time")).to_contain_text("which the long holds overruled")

@@ -37,6 +37,7 @@ def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -
 @click.option("--zones", is_flag=True, help="Run servers in zones, and destroy, cut off or pause one.")
 @click.option("--regions", is_flag=True, help="Run three regions, and evacuate, cut off or destroy one.")
 @click.option("--rebuild", is_flag=True, help="Lose etcd, and rebuild the install from its packs.")
+@click.option("--pauses", is_flag=True, help="Also pause and resume, and check the receipts.")
 def main(
     seeds: range,
     jobs: int,
@@ -48,6 +49,7 @@ def main(
     zones: bool,
     regions: bool,
     rebuild: bool,
+    pauses: bool,
 ) -> None:
     """Run the production code under seeded faults, and check the five promises."""
     began_s = time.monotonic()
@@ -64,6 +66,7 @@ def main(
                 zoned=zones,
                 regional=regions,
                 rebuilding=rebuild,
+                pausing=pauses,
             ),
             seeds,
         ):
@@ -84,7 +87,7 @@ def main(
     )
     if failed:
         flags = " --long" * long + " --races" * races + " --zones" * zones + " --rebuild" * rebuild
-        flags += " --regions" * regions
+        flags += " --regions" * regions + " --pauses" * pauses
         raise SystemExit(f"To see why, run it again with --seeds {failed[0]} --trace{flags}")
 
 

@@ -134,6 +134,10 @@ class Evidence:
         self.asked: list[Asked] = []
         self.halts: list[tuple[int, str]] = []
         """Those that were answered, and when."""
+        self.pauses: list[tuple[str, str]] = []
+        """The experiment and the id of each that was answered as committed."""
+        self.confirmed_pauses: list[tuple[int, str, str]] = []
+        """The same, with when no receipt was lacking."""
         self.marks: list[AskedMarks] = []
         self.seen: list[tuple[int, Seal]] = []
         self.syncs: dict[Ref, int] = {}

@@ -27,6 +27,7 @@ from verification.simulation.long_storm import SMALL_LIMITS, long_storm
 from verification.simulation.loop import running_process, simulate, virtual_loop
 from verification.simulation.network import LONGEST_DELAY_S
 from verification.simulation.nodes import EXPERIMENTS
+from verification.simulation.pausing import keep_pausing
 from verification.simulation.rawlog import Stored
 from verification.simulation.story import story
 from verification.simulation.world import SEALS_WITHIN_S, StuckError, World
@@ -57,11 +58,12 @@ def run_seed(
     zoned: bool = False,
     rebuilding: bool = False,
     regional: bool = False,
+    pausing: bool = False,
 ) -> Result:
     """`crash_at` is a step at which servers keep dying, on top of the seed's own faults."""
     gc.collect()
     with patch.object(logging, "lastResort", logging.NullHandler()):  # Nodes warn while the loop unwinds.
-        return simulate(_run(seed, trace, crash_at, long, racing, zoned, rebuilding, regional))
+        return simulate(_run(seed, trace, crash_at, long, racing, zoned, rebuilding, regional, pausing))
 
 
 async def _run(
@@ -73,6 +75,7 @@ async def _run(
     zoned: bool,
     rebuilding: bool,
     regional: bool,
+    pausing: bool,
 ) -> Result:
     layout = regions.ZONES if regional else zones.LAYOUTS[seed % len(zones.LAYOUTS)] if zoned else ""
     servers = (3, 1)[seed % 4 == 0] if racing else (3, 3, 3, 1, 3, 3, 3, 3, 3, 5)[seed % 10]
@@ -91,7 +94,11 @@ async def _run(
                 await rebuilds.lose_etcd(world)
             else:
                 await (
-                    races.races(world) if racing else long_storm(world) if long else _storm(world, crash_at)
+                    races.races(world)
+                    if racing
+                    else long_storm(world)
+                    if long
+                    else _storm(world, crash_at, pausing)
                 )
             await world.all_seal()
             if not world.install.oversized:
@@ -185,7 +192,7 @@ def _logs(evidence: Evidence, wanted: bool) -> Iterator[None]:
         logger.setLevel(level)
 
 
-async def _storm(world: World, crash_at: str | None) -> None:
+async def _storm(world: World, crash_at: str | None, pausing: bool = False) -> None:
     """Each seed has only some kinds of fault, so that a rare kind is not always drowned by the others."""
     random = world.random
     clusters = [f"cache-{n:02}" for n in range(1, random.randint(1, 3) + 1)]
@@ -202,6 +209,8 @@ async def _storm(world: World, crash_at: str | None) -> None:
         for order, name in enumerate(EXPERIMENTS[: random.randint(1, len(EXPERIMENTS))]):
             tasks.create_task(_operate(world, faults, name, clusters, random.uniform(0, 5 * order), end_us))
         tasks.create_task(_read(world, end_us))
+        if pausing:
+            tasks.create_task(keep_pausing(world, clusters, end_us))
         while true_us() < end_us:
             tasks.create_task(random.choice(kinds)())
             if crash_at and random.random() < gap_s / 4:

@@ -1,4 +1,4 @@
-"""An operator who creates, edits, halts and marks, and a reader who follows the seals. Any server will do."""
+"""An operator who creates, edits, stops and marks, and a reader who follows the seals. Any server will do."""
 
 import asyncio
 import contextlib
@@ -7,10 +7,13 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from switchback.errors import InputError, UnavailableError
 from switchback.ledger.seal import Seal
 from switchback.log.chain import read_heads, read_reports
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.pauses import Pause
 from switchback.segments.store import Ref
 from verification.simulation.clocks import true_us
 from verification.simulation.evidence import Asked, Client
@@ -65,6 +68,37 @@ class Users:
             self._evidence.halts.append((true_us(), name))
             self._evidence.counts["halt.done"] += 1
             self._evidence.note(f"halt {name}: done")
+
+    async def pause(
+        self, name: str, clusters: tuple[str, ...] = (), for_us: int | None = None
+    ) -> Pause | None:
+        """Each server that is asked holds it, whether or not it can commit it. None unless one did."""
+        id = f"pause-{next(self._requests)}"
+
+        async def pause(server: Server) -> Pause | None:
+            halts = server.core.halts
+            asked = halts.asked_now("operator")
+            new = Pause(
+                id=id, from_us=asked.asked_us, clusters=clusters, ends_us=for_us and asked.asked_us + for_us
+            )
+            if (stop := halts.ask_pause(replace(asked, pause=(name, new)))) in halts.uncommitted:
+                await halts.commit(stop)
+            return next((each for each in server.core.catalog.history(name).pauses if each.id == id), None)
+
+        self._evidence.note(f"{id} of {name} on {clusters}: asked")
+        with contextlib.suppress(InputError, UnavailableError):
+            if stored := await self._ask(pause):
+                self._evidence.pauses.append((name, id))
+                self._evidence.counts["pause.done"] += 1
+                return stored
+        return None
+
+    async def resume(self, name: str) -> None:
+        request = f"request-{next(self._requests)}"
+        with contextlib.suppress(InputError, UnavailableError):
+            await self._ask(lambda server: server.core.catalog.resume(name, "operator", request))
+            self._evidence.counts["resume.done"] += 1
+            self._evidence.note(f"resume {name}: done")
 
     async def mark(self, client: Client, gone: bool) -> None:
         name = self._install.shard_of(client)

@@ -129,6 +129,8 @@ class AgentStream(GrantHolder):
                 state.members,
                 self.spool.progress.next_seq - 1,
             )
+        halts = self.halts()
+        self.link.receipts = CacheReport(state=state, node=NodeReport(halts=halts)) if halts else None
         self.link.poke(hurry=self._committed_seq <= self._pending_seq or bool(self.question))
 
     def on_fix(self, fix: Fix) -> None:

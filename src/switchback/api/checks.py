@@ -1,4 +1,4 @@
-"""The JSON of `create --check`, and of what may still be on treatment after `halt`."""
+"""The JSON of `create --check`, and of what may still be on treatment after `halt` or `pause`."""
 
 from typing import Annotated, Any, Literal
 
@@ -50,7 +50,7 @@ class ClusterCheck(msgspec.Struct, frozen=True):
 
 
 class Exposure(msgspec.Struct, frozen=True):
-    """Something that a halt is not known to have put back on control."""
+    """Something that a halt or a pause is not known to have put back on control."""
 
     kind: Literal["cache", "on_flip", "cluster", "nodes"]
     """on_flip: a node that applies settings, and has not confirmed control. cluster: no owner answered for
@@ -60,3 +60,22 @@ class Exposure(msgspec.Struct, frozen=True):
     text: str
     pending: bool = False
     """Something is at work on it, so ask again in a moment."""
+
+
+Excuse = Literal["receipt", "ended", "born_later", "past_last_block", "hands_out_no_arm"]
+"""Why a stream on a roster owes no receipt. born_later: every grant that it has had told of the stop.
+past_last_block: its own clock has passed its cluster's last block."""
+
+
+class PassedOver(msgspec.Struct, frozen=True):
+    cluster: str
+    node: str
+    stream: str
+    why: Excuse
+
+
+class Receipts(msgspec.Struct, frozen=True):
+    exposures: dict[str, list[Exposure]]
+    """By experiment. All of it is on control if its list is empty."""
+    passed_over: list[PassedOver] = []
+    """If asked for. It is empty once the last lease has ended, since no node then owes a receipt."""

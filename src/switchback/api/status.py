@@ -18,8 +18,9 @@ EMPTY = (
 JUMP_US = SECOND_US
 """Wall clocks that are this close to fleet time agree with it."""
 
-Phase = Literal["not_started", "running", "suspended", "sealing", "finished", "halted", "restored"]
+Phase = Literal["not_started", "running", "suspended", "paused", "sealing", "finished", "halted", "restored"]
 """`suspended`: it runs, but treatment is withdrawn for now from some or all of its clusters.
+`paused`: somebody has done that. `restored`: a restore has, and `resume` can lift it.
 `sealing`: its time is up, and some of its blocks are not sealed."""
 
 

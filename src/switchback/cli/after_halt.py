@@ -1,30 +1,77 @@
-"""`halt`, once it is committed: waiting for nodes and targets to confirm it, and naming those that do not."""
+"""Waiting for nodes and targets to confirm a halt or a pause, and naming those that do not."""
 
 import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from urllib.parse import urlencode
 
-from switchback.api.checks import Exposure
+from switchback.api.checks import Exposure, PassedOver, Receipts
 from switchback.cli.client import Client, segment
 from switchback.cli.output import itemized
 from switchback.errors import InputError, SwitchbackError
 
+NODE_SWITCH = "To halt the nodes of one machine with no server, create the file /etc/switchback/halt on it."
 CONFIRM_WITHIN_S = 8.0
 """An agent may be in the middle of a reading, and then makes two more calls. For nodes, the servers say."""
+_LONGEST_S = 60.0
+"""Whatever they say. A pause may have been dated by a wrong clock."""
 _POLL_S = 0.2
+_NAMES_IN_A_QUERY = 40
+
+
+def stop_token(client: Client) -> str:
+    if not (token := client.config.admin_token or client.config.halt_token):
+        raise InputError("This command needs `admin_token` or `halt_token` in the client configuration.")
+    return token
 
 
 def still_exposed(client: Client, name: str, token: str) -> list[Exposure]:
-    deadline_s = time.monotonic() + CONFIRM_WITHIN_S
+    """Of a halt, by the route that a server of 0.7.0 has too."""
+
+    def ask() -> Receipts:
+        path = f"/v1/experiments/{segment(name)}/exposure"
+        return Receipts({name: client.call("GET", path, type=list[Exposure], token=token)})
+
+    return _awaited(client, name, ask).exposures[name]
+
+
+def await_receipts(client: Client, names: Sequence[str], token: str, pause: str) -> Receipts:
+    def ask() -> Receipts:
+        parts = (names[at : at + _NAMES_IN_A_QUERY] for at in range(0, len(names), _NAMES_IN_A_QUERY))
+        answers = [_receipts(client, token, experiment=each, pause=pause) for each in parts]
+        return Receipts({name: its for each in answers for name, its in each.exposures.items()})
+
+    return _awaited(client, names[0], ask)
+
+
+def passed_over(client: Client, name: str, token: str) -> list[PassedOver] | None:
+    """None if no server says."""
+    with suppress(SwitchbackError):
+        return _receipts(client, token, experiment=name, explain=1).passed_over
+    return None
+
+
+def _receipts(client: Client, token: str, **query: object) -> Receipts:
+    found: Receipts = client.call("GET", f"/v1/receipts?{urlencode(query, True)}", type=Receipts, token=token)
+    return found
+
+
+def _awaited(client: Client, name: str, ask: Callable[[], Receipts]) -> Receipts:
+    began_s = time.monotonic()
     while True:
         try:
-            path = f"/v1/experiments/{segment(name)}/exposure"
-            found: list[Exposure] = client.call("GET", path, type=list[Exposure], token=token)
+            receipts = ask()
         except SwitchbackError as error:
             text = f"The servers did not say what is back on control: {error}"
-            found = [Exposure("cluster", "", "", text, pending=not isinstance(error, InputError))]
-        in_time = time.monotonic() <= deadline_s
-        if not any(each.pending and (in_time or each.kind == "nodes") for each in found):
-            return found
-        if any(each.pending and each.kind == "cluster" for each in found):
+            receipts = Receipts(
+                {name: [Exposure("cluster", "", "", text, not isinstance(error, InputError))]}
+            )
+        pending = {each.kind for its in receipts.exposures.values() for each in its if each.pending}
+        if not pending or time.monotonic() - began_s > (
+            _LONGEST_S if "nodes" in pending else CONFIRM_WITHIN_S
+        ):
+            return receipts
+        if "cluster" in pending:
             client.turn()  # This server may be the only one that cannot reach the cluster's owner.
         time.sleep(_POLL_S)
 

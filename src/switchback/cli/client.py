@@ -100,11 +100,11 @@ class Client:
         token: str = "",
         urgent: bool = False,
     ) -> Any:
-        """Without `token`, use the admin's, or for a GET the reader's if there is no admin's.
+        """Without `token`, use the admin's, or for a GET the reader's or else the halt token.
 
         An `urgent` request does not wait for a silent server before it goes to the next one too.
         """
-        token = token or self.config.admin_token or (self.config.reader_token if method == "GET" else "")
+        token = token or self.config.admin_token or (self._looking_token if method == "GET" else "")
         if not token:
             needed = "`reader_token` or `admin_token`" if method == "GET" else "`admin_token`"
             raise InputError(f"This command needs {needed} in the client configuration.")
@@ -117,6 +117,10 @@ class Client:
             kind = NotFoundError if status == 404 else InputError if 400 <= status < 500 else SwitchbackError
             raise kind(_message(status, answer))
         return decode_answer(answer, type)
+
+    @property
+    def _looking_token(self) -> str:
+        return self.config.reader_token or self.config.halt_token or ""
 
     def turn(self) -> None:
         """Ask another server first from now on."""

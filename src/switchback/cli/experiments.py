@@ -9,7 +9,14 @@ import click
 import msgspec
 
 from switchback.analysis.report import MIN_PAIRS
-from switchback.cli.after_halt import refuse_if_left, refuse_if_stuck, still_exposed
+from switchback.cli.after_halt import (
+    NODE_SWITCH,
+    passed_over,
+    refuse_if_left,
+    refuse_if_stuck,
+    still_exposed,
+    stop_token,
+)
 from switchback.cli.check import Findings, check_fleet
 from switchback.cli.client import Client, NoServerError, decode_answer, segment
 from switchback.cli.options import clusters_option
@@ -26,13 +33,12 @@ from switchback.schedule.versions import Version
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary
 from switchback.wording.candidates import describe_screen
 from switchback.wording.disk import outlook
-from switchback.wording.states import LABELS, phase_of, standing
+from switchback.wording.states import LABELS, pause_sentence, phase_of, standing
 
 BAND_BLOCKS = 60
 GROUP_BLOCKS = 10
 DEFAULT_ROWS = 40
 _FILE_FIELDS = {"weights": "clusters", "blocks": "duration", "control": "arms", "treatment": "arms"}
-_NODE_SWITCH = "To halt the nodes of one machine with no server, create the file /etc/switchback/halt on it."
 
 file_argument = click.argument("file", type=click.File("rb"))
 force_option = click.option("--force", is_flag=True, help="Go ahead even if the disks are forecast to fill.")
@@ -146,8 +152,7 @@ def _show_change(change: Change, read: ExperimentFile, as_json: bool) -> None:
 def halt(name: str, reason: str, as_json: bool) -> None:
     """Put an experiment's nodes on control, and wait until they confirm it. This is final."""
     client = Client()
-    if not (token := client.config.admin_token or client.config.halt_token):
-        raise InputError("This command needs `admin_token` or `halt_token` in the client configuration.")
+    token = stop_token(client)
     query = "?" + urlencode({"reason": halt_reason(reason)}, errors="replace")
     try:
         summary = client.call(
@@ -156,14 +161,14 @@ def halt(name: str, reason: str, as_json: bool) -> None:
     except NoServerError as error:
         answers = {server: decode_answer(body, PartialHalt) for server, body in error.answers.items()}
         if not (holding := {server: answer for server, answer in answers.items() if answer.partial}):
-            raise UnavailableError(f"{error}\n{_NODE_SWITCH}") from error
+            raise UnavailableError(f"{error}\n{NODE_SWITCH}") from error
         if as_json:
             print_json({"name": name, "state": "partial", "servers": holding})
         raise UnavailableError(
             f"The halt of {name} is partial, because the servers have no quorum."
             + "".join(f"\n  {server}: {answer.error}" for server, answer in holding.items())
             + "\nIt is committed by itself when a quorum is back. Other nodes go on until then, "
-            f"or until their `lease` ends. {_NODE_SWITCH}"
+            f"or until their `lease` ends. {NODE_SWITCH}"
         ) from error
     except InputError as refusal:
         refuse_if_left(client, name, token, refusal)
@@ -172,7 +177,8 @@ def halt(name: str, reason: str, as_json: bool) -> None:
         say(f"{summary.name}: {_state(summary)}")
     exposures = still_exposed(client, name, token)
     if as_json:
-        print_json(msgspec.structs.asdict(summary) | {"exposures": exposures})
+        told = {"exposures": exposures, "passed_over": passed_over(client, name, token)}
+        print_json(msgspec.structs.asdict(summary) | told)
     refuse_if_stuck(name, exposures)
 
 
@@ -205,6 +211,8 @@ def list_experiments(as_json: bool) -> None:
                 for one in listing.experiments
             ),
         )
+        for one in (each for each in listing.experiments if each.paused):
+            say(clean(f"{one.name}: {pause_sentence(one.paused)}"))
 
 
 @click.command()

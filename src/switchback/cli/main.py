@@ -35,6 +35,8 @@ COMMANDS = {
     "edit": ("experiments", "Change an experiment's future blocks."),
     "apply": ("experiments", "Create or edit an experiment. Safe to repeat."),
     "halt": ("experiments", "Put an experiment's nodes on control, for good."),
+    "pause": ("pauses", "Put nodes on control for now."),
+    "resume": ("pauses", "Lift a pause, or the stop that a restore made."),
     "list": ("experiments", "List the experiments."),
     "schedule": ("experiments", "Show an experiment's versions, horizon and arms."),
     "history": ("history", "Show who did what."),
@@ -51,7 +53,12 @@ COMMANDS = {
     "relay": ("relay", "Serve every Go, Java or Python process on this machine."),
     "fleet": ("fleet", "Run a stand-in fleet against the servers."),
 }
-OTHER_WORDS = {"start": ["create", "up"], "stop": ["halt", "down"], "delete": ["halt"], "update": ["edit"]}
+OTHER_WORDS = {
+    "start": ["create", "up"],
+    "stop": ["halt", "pause", "down"],
+    "delete": ["halt"],
+    "update": ["edit"],
+}
 """What people try for a command that is not spelt like it."""
 
 

@@ -26,6 +26,7 @@ Action = Literal[
     "edit",
     "halt",
     "suspend",
+    "pause",
     "resume",
     "set_aside",
     "mark",

@@ -17,6 +17,7 @@ from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS
 from switchback.wire.messages import ExperimentGrant, Grant
 from switchback.wire.node_report import NodeReport
 from switchback.wire.stamp import Arm
+from switchback.wire.stops import is_stop_of, stops_in
 from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheReport, DriverReport, Duty
 
 LONGEST_EXIT_US = 12 * SECOND_US
@@ -75,7 +76,7 @@ class FlipReports:
     def review(self, grant_state: GrantState, now_us: int) -> None:
         """Call this whenever what is applied or granted has changed."""
         low_us = grant_state.fix.at(now_us).low_us if grant_state.fix else 0
-        self._over = {grant.name for grant in self._granted if grant.halted or is_over(grant, low_us)}
+        self._over = {grant.name for grant in self._granted if stops_in(grant) or is_over(grant, low_us)}
         if self.is_cache and not self.exit_us:
             self.vouching.review(grant_state, now_us)
 
@@ -109,8 +110,12 @@ class FlipReports:
             failure=self._failure.encode(errors="replace").decode()[:MAX_DETAIL_CHARACTERS],
             finished=last,
         )
-        halts = tuple(name for name in own.halts if all(duty.experiment != name for duty in duties))
-        return CacheReport(node=replace(own, halts=halts), driver=driver)
+        return CacheReport(node=replace(own, halts=self.receipts(own.halts, last)), driver=driver)
+
+    def receipts(self, stops: tuple[str, ...], last: bool = False) -> tuple[str, ...]:
+        """Those of `stops` for whose experiment it has no duty left."""
+        owed = [duty.experiment for duty in self._duties(last)] if stops else []
+        return tuple(stop for stop in stops if not any(is_stop_of(name, stop) for name in owed))
 
     def on_cut(self, report: DriverReport, now_us: int, *, in_fleet_time: bool) -> None:
         self._reported_us, self._reported = report.to_us if in_fleet_time else None, self._summary()

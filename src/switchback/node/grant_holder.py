@@ -14,7 +14,9 @@ from switchback.node.spool import last_answer
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import GrantState, begun_us, is_over
 from switchback.wire.batch import Rows
+from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.messages import Grant
+from switchback.wire.stops import stops_in
 
 _log = logging.getLogger("switchback")
 
@@ -75,9 +77,11 @@ class GrantHolder:
         return fix.at(self._clock.monotonic_us()) if fix else None
 
     def halts(self, known_for_us: int = 0) -> tuple[str, ...]:
-        """For `NodeReport.halts`. Only the servers' halts are final, and not a halt file's."""
+        """For `NodeReport.halts`: the servers' halts and pauses. A halt file may go at any time."""
         by_us = self._clock.monotonic_us() - known_for_us
-        return tuple(name for name, heard_us in self._halts_heard_us.items() if heard_us <= by_us)
+        return tuple(name for name, heard_us in self._halts_heard_us.items() if heard_us <= by_us)[
+            :MAX_GROUPS
+        ]
 
     def on_fix(self, fix: Fix) -> None:
         """A node cannot tell a leap of its clocks from a pause of the servers'. So it repeats no block."""
@@ -96,7 +100,8 @@ class GrantHolder:
         self.spool.see_grants(grant.experiments)
         self.spool.uses = grant.rounding.uses if grant.rounding else None
         heard_us, now_us = self._halts_heard_us, self._clock.monotonic_us()
-        self._halts_heard_us = {e.name: heard_us.get(e.name, now_us) for e in grant.experiments if e.halted}
+        stops = (name for each in grant.experiments for name in stops_in(each))
+        self._halts_heard_us = {name: heard_us.get(name, now_us) for name in stops}
         self._learn_grant()
 
     def on_halt_file(self, present: bool) -> None:

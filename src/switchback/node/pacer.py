@@ -6,6 +6,7 @@ from collections.abc import Callable
 from switchback.clock import SECOND_US, Clock, drift_us
 from switchback.node.link.state import LinkState
 from switchback.timing import COMMIT_TICK_US, next_turn_us
+from switchback.wire.stops import stops_in
 
 _AFTER_HALT_US = SECOND_US + COMMIT_TICK_US
 """`halt` waits for each receipt. That is sent once the doors have had time to tell every node."""
@@ -36,7 +37,7 @@ class Pacer:
         """Call this after each fix or grant. A block that the grant no longer lists is still reported."""
         if self._timer:
             now_us, grant = self._now_us(), self._link.grant
-            halted = {each.name for each in grant.experiments if each.halted} if grant else set()
+            halted = {name for each in grant.experiments for name in stops_in(each)} if grant else set()
             if self._link.fix:
                 if halted - self._halted:
                     self._extra_us = next_turn_us(now_us + _AFTER_HALT_US, self._phase, SECOND_US)

@@ -255,8 +255,16 @@ class Stream(GrantHolder):
             self._asks.names.update(filter(self.children.was_asked, granted))
         return self._asks.so_far(granted, now_us)
 
+    def _stops(self) -> tuple[str, ...]:
+        """The halts and pauses that it has heard of, and its children too."""
+        return self.halts(REREAD_US if self.children else 0)
+
+    def _receipts(self) -> CacheReport | None:
+        stops = self._flip_reports.receipts(self._stops()) if self._flip_reports else self._stops()
+        return CacheReport(node=NodeReport(halts=stops)) if stops else None
+
     def _report(self, now_us: int, last: bool) -> CacheReport | None:
-        own = NodeReport(self._asked(now_us), halts=self.halts(REREAD_US if self.children else 0))
+        own = NodeReport(self._asked(now_us), halts=self._stops())
         report = CacheReport(node=own) if own.halts or own.asked is not None else None
         if self._flip_reports:
             report = self._flip_reports.report(self.grant_state, now_us, own, last=last)
@@ -316,6 +324,7 @@ class Stream(GrantHolder):
         if next_page or last:
             old_page.memory.close()
             spool.remove_page(old_number)
+        self.link.receipts = self._receipts()
         self.link.poke(hurry=hurry)
         self._warnings.review(self._pin.asked.copy(), now_us)
         self._warnings.review_losses(recorder)

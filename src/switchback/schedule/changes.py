@@ -1,4 +1,4 @@
-"""Create, edit, halt and set aside, as functions from the histories that exist to the one to store.
+"""Create, edit, halt, pause and the rest, as functions from the histories that exist to the one to store.
 
 Each returns the stored history itself when there is nothing to write, so repeating a request is harmless.
 A client names its request, which tells a retry of a write that did happen from a new request: the retry
@@ -7,7 +7,7 @@ gets the first answer, and cannot undo an edit that someone else made in between
 
 import math
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -19,9 +19,11 @@ from switchback.schedule.experiment import MIN_PAIRS, MINUTE_US, Experiment
 from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.grants import frozen, lease_us
 from switchback.schedule.implied import without_implied
+from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import check_counters, check_sealing_rate, refuse, with_like_arms
 from switchback.schedule.screen import Step
 from switchback.schedule.versions import (
+    PAUSED_FORMAT,
     Gap,
     GapCause,
     HaltingVerdict,
@@ -42,6 +44,8 @@ MAX_HISTORY_BYTES = 1_000_000
 """etcd takes 1.5 MiB in one request."""
 MAX_SUSPENSIONS_BYTES = 250_000
 """About a thousand. Past this, those of the fewest clusters are forgotten, oldest first, once explained."""
+MAX_PAUSES_BYTES = 150_000
+"""Some hundreds. Past this, those that have ended are forgotten, oldest first. Seals still show them."""
 MAX_SET_ASIDES = 3
 MAX_SET_ASIDE_SHARE = 0.1
 """Of the planned pairs, rounded up."""
@@ -114,6 +118,8 @@ def edit(
     experiment = _with_usable_arms(experiment, stored)
     if retried := first_answer(stored, experiment, request):
         return stored, retried
+    if stored.can_resume:
+        raise InputError(f"A restore has paused {stored.name}. Run `switchback resume {stored.name}` first.")
     if stored.halted_us is not None:
         raise InputError(f"{stored.name} was halted, which is final. Create an experiment with a new name.")
     if _say_the_same(stored.experiment, experiment):
@@ -156,6 +162,9 @@ def halt(
     reason: str = "",
 ) -> History:
     """A halt that had to wait for a quorum since `asked_us` is recorded even after the end."""
+    if history.loss and history.loss.can_resume:
+        loss = msgspec.structs.replace(history.loss, ended_us=now_us)
+        return msgspec.structs.replace(history, loss=loss, halted_by=author, halt_reason=reason)
     if history.halted_us is not None:
         return history
     if history.state(min(now_us, asked_us or now_us)) == "finished":
@@ -172,6 +181,38 @@ def halt(
         trip=trip,
         halting_verdict=verdict,
     )
+
+
+def pause(history: History, new: Pause, now_us: int) -> History:
+    """One that had to wait for a quorum is recorded even after the end, since nodes have obeyed it."""
+    is_over = history.is_halted_for_good or history.state(min(now_us, new.from_us)) == "finished"
+    if is_over or history.has_pause(new.id):
+        return history
+    kept = [*history.pauses, msgspec.structs.replace(new, stored_us=now_us)]
+    while len(msgspec.json.encode(kept)) > MAX_PAUSES_BYTES and any(each.until_us for each in kept):
+        kept.remove(next(each for each in kept if each.until_us))
+    return msgspec.structs.replace(history, pauses=tuple(kept), format=PAUSED_FORMAT)
+
+
+def without_spent_pauses(history: History, now_us: int) -> History:
+    """The same object if no pause's time is up. A halt is a history's last change."""
+    if not history.open_pauses:
+        return history
+    return _lifted(history, lambda each: each.ends_us is not None and each.ends_us <= now_us, now_us)
+
+
+def _lifted(
+    history: History, is_meant: Callable[[Pause], bool], now_us: int, author: str = "", request: str = ""
+) -> History:
+    if not (meant := {each.id for each in history.pauses if each.until_us is None and is_meant(each)}):
+        return history
+    pauses = (
+        msgspec.structs.replace(each, until_us=max(now_us, each.from_us), lifted_by=author, lifted_in=request)
+        if each.id in meant
+        else each
+        for each in history.pauses
+    )
+    return msgspec.structs.replace(history, pauses=tuple(pauses))
 
 
 def jump_ahead(history: History, from_us: int, to_us: int) -> History:
@@ -278,13 +319,21 @@ def end_by_restore(history: History, first_unsealed: Mapping[str, int], now_us: 
     return msgspec.structs.replace(ended, halted_us=min([ended.halted_us, *starts_us]), loss=loss)
 
 
-def resume(histories: Mapping[str, History], stopped: History, now_us: int, author: str) -> History:
-    """Go on after a restore. The lost history may have made any edit, so its leases must have ended."""
+def resume(
+    histories: Mapping[str, History], stopped: History, now_us: int, author: str, request: str = ""
+) -> History:
+    """Lift every pause, and the stop that a restore made. The harm watch's suspensions stay.
+
+    A restore's lost history may have made any edit, so its leases must have ended.
+    """
     name, grid, loss = stopped.name, stopped.experiment, stopped.loss
+    if request and any(each.lifted_in == request for each in stopped.pauses):
+        return stopped
     if stopped.is_halted_for_good:
         raise InputError(f"{name} was halted, which is final. Create an experiment with a new name.")
     if stopped.state(now_us) == "finished" or (loss and _gap_end(grid, now_us) == grid.blocks):
         raise InputError(f"{name} has no pair of blocks left to run. Create an experiment with a new name.")
+    stopped = _lifted(stopped, lambda _: True, now_us, author, request)
     if loss is None:
         return stopped
     if now_us < loss.leases_end_us:
@@ -293,7 +342,15 @@ def resume(histories: Mapping[str, History], stopped: History, now_us: int, auth
             f"Resume {name} after that."
         )
     horizon = max(_gap_end(grid, now_us), stopped.versions[-1].first_block)
-    running = msgspec.structs.replace(stopped, halted_us=None, loss=None, horizon=horizon)
+    ended = msgspec.structs.replace(loss.pause, until_us=now_us, lifted_by=author, lifted_in=request)
+    running = msgspec.structs.replace(
+        stopped,
+        halted_us=None,
+        loss=None,
+        horizon=horizon,
+        pauses=(*stopped.pauses, ended),
+        format=PAUSED_FORMAT,
+    )
     first_unsealed = dict.fromkeys(running.clusters(), stopped.blocks) | loss.first_blocks
     return _admitted(histories, with_gap(running, first_unsealed, "restore", now_us, author), now_us)[0]
 

@@ -9,7 +9,8 @@ halt cannot extend anyone's lease past it. It expires sooner if the frozen block
 takes any time that its grant does not cover to be outside the experiment.
 
 A suspended cluster's grant has expired already. A node remembers a halt for good, but takes a later grant in
-place of an expired one, so every node obeys a suspension and its end.
+place of an expired one, so every node obeys a suspension and its end. A pause is a suspension whose name the
+grant gives, for the node's receipt. So is the stop that a restore makes.
 """
 
 from collections.abc import Iterable
@@ -24,6 +25,7 @@ from switchback.schedule.versions import History
 from switchback.wire.messages import ExperimentGrant, GrantedRun, Threshold
 from switchback.wire.rounding import EXACT_BITS, Rounding, Use
 from switchback.wire.stamp import Arm
+from switchback.wire.stops import pause_name, paused
 
 MAX_AHEAD_BLOCKS = 2048
 """The horizon covers a lease, or this many blocks if that is less."""
@@ -34,6 +36,8 @@ LOOK_BACK_US = 10 * SECOND_US
 """Grants keep blocks this long after they end, for nodes whose clock error reaches back into them."""
 ROUNDS_BACK_US = 3600 * SECOND_US
 """Grants tell of an experiment for this long after its end, so that a backlog can still be rounded."""
+OLD_PAUSES = 8
+"""Grants name so many as lifted, however long ago that was. A server that was down may still tell of one."""
 
 
 def lease_us(history: History, now_us: int) -> int:
@@ -164,18 +168,33 @@ class Schedule:
         lease = lease_us(self.history, read_us)
         expires_us = read_us + lease if end == self.blocks else min(read_us + lease, grid.start_of(end))
         suspended = any(each.stops(cluster) for each in self.history.suspended(read_us))
-        return ExperimentGrant(
+        grant = ExperimentGrant(
             name=grid.name,
             start_us=grid.start_us,
             block_us=grid.block_us,
             lease_us=lease,
             expires_us=0 if suspended else expires_us,
-            halted=self.history.halted_us is not None,
+            halted=self.history.is_halted_for_good,
             runs=self._runs[cluster],
             suspended=suspended,
             unreported_us=self._unreported_us(cluster, read_us) if suspended else 0,
             thresholds=self._thresholds_at(grid.block_at(read_us)).get(cluster, ()),
+            lifted=self._lifted(cluster, read_us),
         )
+        return paused(grant, self.pauses(cluster))
+
+    def pauses(self, cluster: str) -> tuple[str, ...]:
+        """The names of those that are in force there."""
+        return tuple(pause_name(self.name, one.id) for one in self.history.open_pauses if one.covers(cluster))
+
+    def _lifted(self, cluster: str, read_us: int) -> tuple[str, ...]:
+        """A node forgets a pause by itself, a lease after it last heard of it."""
+        ended = sorted(
+            (one.until_us, one.id) for one in self.history.pauses if one.until_us and one.covers(cluster)
+        )
+        since_us = read_us - self.history.longest_lease_us if ended else 0
+        old = sum(until_us < since_us for until_us, _ in ended)
+        return tuple(pause_name(self.name, id) for _, id in ended[max(0, old - OLD_PAUSES) :])
 
     def _unreported_us(self, cluster: str, read_us: int) -> int:
         its = (each for each in self.history.suspended(read_us) if each.stops(cluster))

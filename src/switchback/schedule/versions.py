@@ -17,13 +17,18 @@ from switchback.clock import SECOND_US
 from switchback.errors import FormatError
 from switchback.schedule.durations import format_instant
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.pauses import Pause
 from switchback.schedule.suspensions import GraveLevels
 from switchback.schedule.suspensions import Suspension as Suspension
 from switchback.schedule.suspensions import Trip as Trip
 from switchback.spans import Span, Spans, union
 from switchback.wire.stamp import Arm
+from switchback.wire.stops import RESTORED
 
 FORMAT = 1
+PAUSED_FORMAT = 2
+"""Of a history that has had a pause. A server of 0.7.0 would drop that in its next write, so it must not
+read one."""
 PLAIN_BYTES = 1_000_000
 """A larger history is stored compressed, since one transaction must hold it. An edit may fill this, and
 suspensions and a restore then add to it, mostly with names that it has already."""
@@ -62,6 +67,17 @@ class Loss(msgspec.Struct, frozen=True, kw_only=True):
     """By cluster, the first block that is lost. So are all after it: none of them will ever be sealed."""
     halted_us: int | None = None
     """Of a halt that the backup already had."""
+    ended_us: int | None = None
+    """Of a halt since the restore."""
+
+    @property
+    def can_resume(self) -> bool:
+        return self.halted_us is None and self.ended_us is None
+
+    @property
+    def pause(self) -> Pause:
+        """As nodes are told of it, while it can be lifted."""
+        return Pause(id=f"{RESTORED}{self.restored_us}", from_us=self.restored_us, stored_us=self.restored_us)
 
 
 GapCause = Literal["restore", "lost_segment", "rollback"]
@@ -154,6 +170,8 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     gaps: tuple[Gap, ...] = ()
     grave_levels: tuple[GraveLevels, ...] = ()
     """They come from unsealed blocks, so the API leaves them out."""
+    pauses: tuple[Pause, ...] = ()
+    """In the order in which they were stored."""
 
     @classmethod
     def begin(cls, experiment: Experiment, now_us: int = 0, author: str = "", request: str = "") -> "History":
@@ -189,8 +207,8 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def can_resume(self) -> bool:
-        """Only a restore has stopped it. No command resumes it, and nodes are told that it is halted."""
-        return self.loss is not None and self.loss.halted_us is None
+        """Only a restore has stopped it. Nodes are told that it is paused."""
+        return self.loss is not None and self.loss.can_resume
 
     @property
     def is_halted_for_good(self) -> bool:
@@ -249,6 +267,32 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
         """Those that are in force."""
         running = self.state(now_us) == "running"
         return tuple(each for each in self.bearing_suspensions if running and each.until_us is None)
+
+    def paused(self, now_us: int) -> tuple[Pause, ...]:
+        """Those that are in force, and still keep something from running."""
+        return self.open_pauses if self.state(now_us) in ("waiting", "running") else ()
+
+    @property
+    def open_pauses(self) -> tuple[Pause, ...]:
+        """Those that nodes are told of."""
+        pauses = (*self.pauses, self.loss.pause) if self.loss else self.pauses
+        return () if self.is_halted_for_good else tuple(each for each in pauses if each.until_us is None)
+
+    def pause_leases_end_us(self, pause: Pause) -> int | None:
+        """When the last lease from before it runs out. None until it is stored, since more may begin."""
+        if pause.stored_us is None:
+            return None
+        as_wide = (each for each in self.open_pauses if each.clusters in ((), pause.clusters))
+        since_us = min([pause.stored_us, *(each.stored_us for each in as_wide if each.stored_us)])
+        return max(since_us + HALT_COMMIT_US + self.longest_lease_us, self.jump_leases_end_us)
+
+    def has_pause(self, id: str) -> bool:
+        return any(each.id == id for each in self.pauses)
+
+    @property
+    def withdrawals(self) -> tuple[Suspension | Pause, ...]:
+        """Every time that treatment was taken from some clusters, whoever did it."""
+        return *self.suspensions, *self.pauses
 
     @property
     def bearing_suspensions(self) -> tuple[Suspension, ...]:
@@ -339,7 +383,7 @@ def decode_history(data: bytes) -> History:
         history = msgspec.json.decode(plain, type=History)
     except (msgspec.DecodeError, UnicodeDecodeError, zstandard.ZstdError) as error:
         raise FormatError(f"its history cannot be read: {error}") from error
-    if history.format != FORMAT:
+    if history.format not in (FORMAT, PAUSED_FORMAT):
         raise FormatError(f"its history has format {history.format}, which needs a newer release")
     if not history.versions or history.versions[0].first_block != 0:
         raise FormatError("its history has no first version")

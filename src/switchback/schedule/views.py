@@ -6,6 +6,7 @@ import msgspec
 
 from switchback.errors import InputError, NotFoundError
 from switchback.schedule.grants import Schedule
+from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import suggestion
 from switchback.schedule.versions import Gap, HaltingVerdict, History, Loss, State, Suspension, Trip, Version
 
@@ -34,7 +35,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     leases_end_us: int | None
     """After a halt, when even cut-off nodes are on control."""
     loss: Loss | None = None
-    """If a restore ended it."""
+    """If a restore has stopped it."""
     trip: Trip | None = None
     """If the harm watch halted it."""
     halting_verdict: HaltingVerdict | None = None
@@ -48,6 +49,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """Blocks that were lost, after which it went on."""
     candidates: tuple[str, ...] = ()
     """Those that have not been dropped. If there is only one, it has won."""
+    paused: tuple[Pause, ...] = ()
+    """The pauses that are in force."""
 
     @property
     def halted_itself(self) -> Trip | HaltingVerdict | None:
@@ -79,6 +82,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             suspended=tuple(each.public() for each in history.suspended(now_us)),
             gaps=history.gaps,
             candidates=experiment.screen.steps[-1].running if experiment.screen else (),
+            paused=history.paused(now_us),
         )
 
 

@@ -27,6 +27,7 @@ from switchback.server.http import (
     init,
     looks,
     metrics,
+    pauses,
     peer,
     peer_halts,
     retention,
@@ -112,6 +113,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             *experiments.routes(
                 core.catalog, core.halts, halt_disk, forecaster, pass_on_halt, core.time.catch_up
             ),
+            *pauses.routes(core.catalog, core.halts, halt_disk, pass_on_halt),
             *credentials.routes(core.catalog),
             *retention.routes(core.catalog, keeper),
             *peer_halts.routes(core.halts),

@@ -378,8 +378,6 @@ class ServerCore(Core):
 
 
 def admissions_of(catalog: Catalog, halts: Halts) -> Admissions:
-    known = halts.last_read.experiments
-    names = halts.in_force().keys() | {name for name, one in known.items() if one.halted}
     now = catalog.now() or Interval(0, 0)
     return Admissions(
         current=catalog.revision > 0,
@@ -388,5 +386,5 @@ def admissions_of(catalog: Catalog, halts: Halts) -> Admissions:
             credential if credential.works(now) else replace(credential, clusters=())
             for credential in catalog.access.credentials.values()
         ),
-        halted={name: known[name].clusters if name in known else None for name in names},
+        halted=halts.told(),
     )

@@ -25,7 +25,7 @@ from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.limits import MAX_EXPERIMENTS, Count, Instant, Label, Name, StreamId
 from switchback.wire.rounding import Rounding
 from switchback.wire.series import SeriesRule
-from switchback.wire.vouch import CacheQuestion, CacheState
+from switchback.wire.vouch import CacheQuestion, CacheReport, CacheState
 
 PROTOCOL = 1
 Role = Literal["app", "cache", "agent", "source", "reader"]
@@ -108,6 +108,8 @@ class Send(Message, frozen=True, tag=3):
 class Renew(Message, frozen=True, tag=4):
     can_wait: bool = False
     """A batch follows, and the Grant may come with its Ack."""
+    report: CacheReport | None = None
+    """Its receipts, and its target's state, while no batch can be sent. They are not stored."""
 
 
 class Close(Message, frozen=True, tag=5):
@@ -228,6 +230,10 @@ class ExperimentGrant(msgspec.Struct, frozen=True, array_like=True):
     thresholds: tuple[Threshold, ...] = ()
     unreported_us: int = 0
     """When it was suspended, if that is only because reports stopped: see `node.after_cut`."""
+    pauses: tuple[str, ...] = ()
+    """The names of those in force, as in `wire.stops`. With any, it is suspended."""
+    lifted: tuple[str, ...] = ()
+    """Those of the last pauses that have ended. Only this, or a lease without word of it, ends a pause."""
 
 
 class OwedControl(msgspec.Struct, frozen=True, array_like=True):
@@ -284,7 +290,7 @@ class Refuse(Message, frozen=True, tag=22):
     seq: int | None = None
     halted: tuple[str, ...] = ()
     """The cluster's halted experiments. A server with no quorum gives no grants, and tells of halts here.
-    A halt is final, so it outranks every grant, earlier or later."""
+    A halt is final, so it outranks every grant, earlier or later. Pauses are named too: see `wire.stops`."""
     contested: bool = False
     """Another connection speaks for the stream. Wait a while, or the two may put each other off for ever."""
 

@@ -62,4 +62,4 @@ class NodeReport(msgspec.Struct, frozen=True, array_like=True):
     """In answer to the question in its latest grant."""
     flips: Flips | None = None
     halts: Names = ()
-    """Its receipts: experiments that it knows to be halted, and whose treatment it has left for good."""
+    """Its receipts: the halts and pauses that it knows of, and has left treatment for. See `wire.stops`."""

@@ -150,11 +150,11 @@ def of_verdict(summary: Summary, phase: Phase, verdict: Verdict | None, headline
     if phase in ("halted", "restored"):
         return None
     if phase in LIVE and verdict in ("worse", "harmful"):
-        state = "is still running" if phase == "running" else "is suspended, but may resume"
+        state = "is still running" if phase == "running" else f"is {phase}, but may resume"
         return Concern("verdict", f"{name} {state}. {headline}", f"switchback halt {name}", True, [name])
-    if phase == "suspended":
+    if summary.suspended:
         return Concern("verdict", f"{name} is suspended. {suspensions(summary)}", "", True, [name])
-    running = phase == "running"
+    running = phase in LIVE
     if verdict is None:
         return Concern("verdict", f"The verdict of {name} is still being worked out.", experiments=[name])
     if verdict == "withheld" or headline.startswith(FIX_RECORDING):

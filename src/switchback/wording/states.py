@@ -1,25 +1,29 @@
 """Where an experiment or a block stands."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from switchback.analysis.report import DO_NOT_SHIP, HALT, KEEP_RUNNING
 from switchback.api.blocks import Story
 from switchback.api.status import Phase, ServerStatus
+from switchback.schedule.durations import format_second
+from switchback.schedule.pauses import Pause
 from switchback.schedule.plan import KEPT
 from switchback.schedule.views import Summary
 from switchback.wire.stamp import Arm, Status
-from switchback.wording.format import count, instant, span
+from switchback.wording.format import NAMED, count, instant, span
 
 LABELS: dict[Phase, str] = {
     "not_started": "Not started",
     "running": "Running",
     "suspended": "Suspended",
+    "paused": "Paused",
     "sealing": "Waiting for seals",
     "finished": "Finished",
     "halted": "Halted",
-    "restored": "Ended by a restore",
+    "restored": "Paused by a restore",
 }
-LIVE: tuple[Phase, ...] = "running", "suspended"
+LIVE: tuple[Phase, ...] = "running", "suspended", "paused"
 """In these, a halt would stop something."""
 
 
@@ -35,11 +39,11 @@ def server_state(server: ServerStatus) -> str:
 
 def phase_of(summary: Summary, all_sealed: bool) -> Phase:
     if summary.state == "halted":
-        return "restored" if summary.loss else "halted"
+        return "restored" if summary.loss and summary.loss.can_resume else "halted"
     if summary.state == "finished":
         return "finished" if all_sealed else "sealing"
     if summary.state == "running":
-        return "suspended" if summary.suspended else "running"
+        return "paused" if summary.paused else "suspended" if summary.suspended else "running"
     return "not_started"
 
 
@@ -69,11 +73,17 @@ def progress(summary: Summary, phase: Phase) -> str:
 def standing(summary: Summary, phase: Phase) -> str:
     """Whole sentences."""
     if loss := summary.loss:
+        halted_us = loss.halted_us or loss.ended_us
+        first = (
+            f"Halted at {instant(halted_us)}{given_reason(summary.halt_reason)}. A restore came"
+            if halted_us
+            else "Paused by a restore"
+        )
         return (
-            f"Ended by a restore at {instant(loss.restored_us)}. The blocks that the backup had not sealed "
+            f"{first} at {instant(loss.restored_us)}. The blocks that the backup had not sealed "
             f"are lost. Even cut-off nodes run control by {instant(loss.leases_end_us)}, unless an edit "
             "after the backup lengthened the lease."
-        )
+        ) + f" After that, `switchback resume {summary.name}` lets it go on." * loss.can_resume
     if summary.halted_us is not None and summary.leases_end_us is not None:
         why = (
             f", by itself: {summary.halted_itself}"
@@ -87,15 +97,28 @@ def standing(summary: Summary, phase: Phase) -> str:
     if phase in LIVE:
         running = f"Running block {summary.block:,} of {summary.blocks:,}, until {instant(summary.end_us)}."
         running += f" It is screening {', '.join(summary.candidates)}." * (len(summary.candidates) > 1)
+        running = f"{pause_sentence(summary.paused)} {running}".lstrip()
         return f"{running} {suspensions(summary)}" if summary.suspended else running
     if phase == "not_started":
-        return f"Not started. It begins at {instant(summary.start_us)}."
+        start = f"Not started. It begins at {instant(summary.start_us)}."
+        return f"{start} {pause_sentence(summary.paused)}".rstrip()
     unsealed = ", but not all of its blocks are sealed" if phase == "sealing" else ""
     return f"Its last block ended at {instant(summary.end_us)}{unsealed}."
 
 
 def given_reason(reason: str) -> str:
     return f', with the reason "{reason}"' if reason else ""
+
+
+def pause_sentence(pauses: Sequence[Pause]) -> str:
+    """Of those in force. Empty if there are none."""
+    told = [
+        f"Paused on {each.where} since {format_second(each.from_us)}, {each.until}, {each.who_and_why}."
+        + " That is not committed yet." * (each.stored_us is None)
+        for each in pauses[-NAMED:]
+    ]
+    more = len(pauses) - len(told)
+    return " ".join(told) + f" It has {count(more, 'earlier pause')} too." * bool(more)
 
 
 def suspensions(summary: Summary) -> str:
@@ -147,7 +170,7 @@ def _suspended(story: Story, more: str) -> Told | None:
         return None
     if not (suspended := sum(story.detail.slice_excluded.get(Status.SUSPENDED.label, ()))):
         return None
-    why = f"Treatment was suspended because of harm, so {count(suspended, 'measurement')} ran control."
+    why = f"Treatment was suspended for harm, or paused, so {count(suspended, 'measurement')} ran control."
     return Told("Suspended", True, f"{why} {more}")
 
 

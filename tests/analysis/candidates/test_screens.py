@@ -173,6 +173,14 @@ async def test_an_edit_keeps_the_screen_and_cannot_change_its_rule():
     assert not (await audited(screen.reader, screen.history)).problems
 
 
+async def test_a_screen_that_a_restore_stopped_is_not_given_up():
+    screen = await Screened().start()
+    await screen.run(4)
+    stopped = changes.end_by_restore(screen.history, dict.fromkeys("abcd", 4), screen.world.now_us)
+    found = await screen.reader.analyze(stopped, results)
+    assert found.next_steps == ("Run `switchback resume eviction`.",)
+
+
 @pytest.mark.parametrize("name", ["/half-a-point", "/spoiler"])
 def test_the_best_of_eight_is_chosen_on_a_noisy_fleet(name):
     (case,) = (each for each in CASES if each.name.endswith(name))

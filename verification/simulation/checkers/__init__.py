@@ -6,6 +6,7 @@ from verification.simulation.checkers import (
     labels,
     marks,
     one_shard,
+    pauses,
     schedule,
     sealing,
     unconfirmed,
@@ -21,6 +22,7 @@ PROMISES = {
     "promise 5": sealing.check,
     "one shard": one_shard.check,
     "marks": marks.check,
+    "pauses": pauses.check,
     "unconfirmed": unconfirmed.check,
 }
 

@@ -6,6 +6,7 @@ from switchback.agent.targets.pending import PendingRestore
 from switchback.agent.targets.state import State
 from switchback.agent.targets.target import among
 from switchback.wire.messages import Grant
+from switchback.wire.stops import is_stopped_by_restore
 from switchback.wire.vouch import CacheState
 
 
@@ -18,7 +19,8 @@ def owing_for_cut_short(
     """
     owed = PendingRestore()
     for experiment in grant.experiments:
-        if experiment.halted and max(experiment.start_us, last.at_us if last else 0) < (grant.opening or 0):
+        is_cut_short = experiment.halted or is_stopped_by_restore(experiment)
+        if is_cut_short and max(experiment.start_us, last.at_us if last else 0) < (grant.opening or 0):
             for control, *others in (run.settings for run in experiment.runs):
                 changed = {name for arm in others for name in arm if arm[name] != control.get(name)}
                 owed = owed.adding(among(changed.intersection(settings), control), others)

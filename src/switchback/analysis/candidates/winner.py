@@ -37,6 +37,11 @@ def check_screen(history: History, is_running: bool) -> Finding:
     if is_running:
         headline = f"{KEEP_RUNNING} The screen has {len(running)} of {count} candidates left."
         step = "Wait. The winner is then tested against control on fresh blocks, which gives the verdict."
+    elif history.can_resume:
+        headline = (
+            f"{DO_NOT_SHIP} A restore paused the screen with {len(running)} of {count} candidates left."
+        )
+        step = f"Run `switchback resume {history.name}`."
     else:
         headline = f"{DO_NOT_SHIP} It ended before the screen had chosen among {count} candidates."
         step = "Test the leading candidates in a new experiment."

@@ -60,7 +60,7 @@ def _treated(other: History, traffic: Mapping[str, float], windows_us: Integers)
     """For each of its treatments, the share of the traffic that had it between each start and end."""
     grid, total, by_settings = other.experiment, sum(traffic.values()), dict[bytes, Floats]()
     end_us = min(each for each in (other.end_us, other.halted_us, other.stopped_us) if each is not None)
-    withdrawals = [(one, one.from_us, one.until_us or end_us) for one in other.suspensions]
+    withdrawals = [(one, one.from_us, one.until_us or end_us) for one in other.withdrawals]
     first, last = grid.block_at(int(windows_us.min())), grid.block_at(int(windows_us.max()))
     for version, span in other.spans(first, last + 1):
         experiment, assignment = version.experiment, version.experiment.assignment()

@@ -77,9 +77,9 @@ def _joined(own: MetricSummary, excluded: ExcludedSummary, moved: Flags) -> Metr
 
 
 def touched(history: History, clusters: Sequence[str], blocks: range) -> Flags:
-    """By cluster and block: whether a suspension or a restore broke its time on treatment."""
+    """By cluster and block: whether a suspension, a pause or a restore broke its time on treatment."""
     flags, grid = np.zeros((len(clusters), len(blocks)), bool), history.experiment
-    for one in history.suspensions:
+    for one in history.withdrawals:
         edges = grid.block_at(one.from_us), grid.blocks_before(one.until_us or history.end_us)
         first, end = (max(edge - blocks.start, 0) for edge in edges)
         flags[[one.covers(cluster) for cluster in clusters], first:end] = True

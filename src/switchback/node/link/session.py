@@ -21,6 +21,7 @@ from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US
 from switchback.wire import messages as wire
 from switchback.wire.packing import smaller_copy
 from switchback.wire.rounding import Rounding
+from switchback.wire.vouch import CacheReport
 
 QUICK_PINGS = 4
 """A first fix takes this many round trips. After as many slow ones in a row, slow is the best there is."""
@@ -61,6 +62,8 @@ class Session:
         self._renew_us = self._ride_renew_us = FOREVER_US
         self._renew_wait_us = 0
         """Before a Renew that has no answer is repeated."""
+        self._receipts: CacheReport | None = None
+        """The last that went in a Renew."""
         self._pongs = QUICK_PINGS - 1 if link.fix else 0
         self._pinged_us = self._vague_pongs = 0
         self._pinged_seq: int | None = None
@@ -212,6 +215,9 @@ class Session:
             patience.owed_us = min(patience.owed_us, now_us)
         if now_us >= (self._ride_renew_us if messages else self._renew_us):
             messages.insert(0, self._renew(now_us, can_wait))
+        if link.receipts and link.receipts is not self._receipts and self._is_held_up:
+            self._receipts = link.receipts
+            messages.append(wire.Renew(can_wait=True, report=link.receipts))
         rides = messages and now_us + link.interval_us >= self._ping_us
         if rides or now_us >= self._next_ping_us:
             messages.insert(0, wire.Ping(now_us, can_wait, self._is_vague))
@@ -222,6 +228,11 @@ class Session:
         if messages:
             patience.wrote(now_us + self._flying_bytes * UPLOAD_US_PER_BYTE + self._slower_us)
         return messages
+
+    @property
+    def _is_held_up(self) -> bool:
+        """No batch can be sent, as while the servers have no room or no quorum."""
+        return not self._closing and (not self.acked or self._flying_bytes >= self._credit_bytes)
 
     @property
     def _is_vague(self) -> bool:

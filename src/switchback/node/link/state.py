@@ -15,8 +15,10 @@ from switchback.node.spool.spool import Spool
 from switchback.node.stamper import halted_at
 from switchback.timing import BATCH_INTERVAL_US, batch_interval_us
 from switchback.wire.limits import MAX_CANDIDATES, MAX_EXPERIMENTS
-from switchback.wire.messages import Grant, GrantedRun
+from switchback.wire.messages import ExperimentGrant, Grant, GrantedRun
 from switchback.wire.replacements import as_meant
+from switchback.wire.stops import is_stop_of, paused, stops_in
+from switchback.wire.vouch import CacheReport
 
 
 class Sender(Enum):
@@ -61,6 +63,10 @@ class LinkState:
     """How many times longer than usual an upload may take."""
     acked_seq: int | None = None
     """What the last Ack said comes next. None if a server has refused a message since."""
+    receipts: CacheReport | None = None
+    """The latest, for a server that takes no batch."""
+    _pauses_heard_us: dict[str, int] = field(default_factory=dict)
+    """When a server last told of each."""
 
     @property
     def fix(self) -> Fix | None:
@@ -89,7 +95,10 @@ class LinkState:
     def take_grant(self, grant: Grant, now_us: int) -> bool:
         """False if it is stale. A halt is final, so one that any server has told of outlasts every grant.
 
-        Neither holds across openings: what followed a restore is undone if that is given up.
+        A pause may not be stored yet, so a grant that lacks it proves nothing. It holds until one says that
+        it was lifted, or no server has told of it for a lease.
+
+        None of that holds across openings: what followed a restore is undone if that is given up.
         """
         grant = as_meant(grant)
         if len(grant.experiments) > MAX_EXPERIMENTS or any(
@@ -101,13 +110,22 @@ class LinkState:
             return False
         held = self.grant if self.grant and len({grant.opening, self.grant.opening} - {None}) < 2 else None
         if held and grant.revision < held.revision:
-            self.take_halts(_halted(grant), now_us)
+            self.take_halts(_stops(grant), now_us)
             return False
+        lease_us = {each: one.lease_us for one in grant.experiments for each in self._pauses_of(one)}
+        self._pauses_heard_us = {
+            name: heard_us
+            for name, heard_us in self._pauses_heard_us.items()
+            if held and now_us < heard_us + lease_us.get(name, 0)
+        } | {name: now_us for one in grant.experiments for name in one.pauses}
         self._hold(self._with_halts(grant, _halted(held), now_us) if held else grant, now_us)
         return True
 
     def take_halts(self, names: Collection[str], now_us: int) -> None:
         """The listener hears of them as a grant, whose leases end when the last one's did."""
+        for one in self.grant.experiments if self.grant else ():
+            pauses = (each for each in names if each != one.name and is_stop_of(one.name, each))
+            self._pauses_heard_us |= dict.fromkeys(pauses, now_us)
         if self.grant and (halted := self._with_halts(self.grant, names, now_us)) != self.grant:
             age_us = now_us - self.granted_us
             aged = (replace(one, lease_us=max(0, one.lease_us - age_us)) for one in halted.experiments)
@@ -120,7 +138,10 @@ class LinkState:
             known.get(one.name) or halted_at(one, instant_us) if one.name in names and not one.halted else one
             for one in grant.experiments
         )
-        return replace(grant, experiments=tuple(experiments))
+        return replace(grant, experiments=tuple(paused(one, self._pauses_of(one)) for one in experiments))
+
+    def _pauses_of(self, grant: ExperimentGrant) -> list[str]:
+        return [name for name in self._pauses_heard_us if is_stop_of(grant.name, name)]
 
     def _hold(self, grant: Grant, now_us: int) -> None:
         self.grant, self.granted_us = grant, now_us
@@ -136,6 +157,10 @@ def _is_possible(run: GrantedRun) -> bool:
         and len(run.names) in (0, count)
         and not run.arms.strip(bytes(range(count)))
     )
+
+
+def _stops(grant: Grant) -> set[str]:
+    return {name for experiment in grant.experiments for name in stops_in(experiment)}
 
 
 def _halted(grant: Grant) -> set[str]:

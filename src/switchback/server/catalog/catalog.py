@@ -11,6 +11,7 @@ import contextlib
 import copy
 import itertools
 import logging
+import math
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
@@ -30,6 +31,7 @@ from switchback.schedule.experiment import Experiment
 from switchback.schedule.grant_size import fitted, fitted_rounding
 from switchback.schedule.grants import Schedule, frozen, rounding
 from switchback.schedule.implied import with_implied, without_implied
+from switchback.schedule.pauses import Pause
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.screen import Step
 from switchback.schedule.suspensions import GraveLevels
@@ -60,6 +62,7 @@ from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
 from switchback.wire.limits import MAX_EXPERIMENTS_BEFORE
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.rounding import Rounding
+from switchback.wire.stops import pause_name, paused
 
 EXPERIMENTS = "experiments/"
 CREDENTIALS = "credentials/"
@@ -119,6 +122,8 @@ class Catalog:
         self._grants: dict[str, tuple[ExperimentGrant, ...]] = {}
         self._roundings: dict[str, Rounding] = {}
         self._halting: Mapping[str, Callable[[], bool]] = {}
+        self._pausing: dict[tuple[str, Pause], float] = {}
+        """With their experiments. Each holds until the copy is from after this time."""
         self._tickets = itertools.count(1)
         self._read_ticket = 0
         self._read_us: int | None = None
@@ -165,8 +170,32 @@ class Catalog:
         A horizon's move is no such change, and nor is the commit of a halt that they have been told of.
         """
         schedules = self._by_cluster.get(cluster, {})
-        histories = (one.history for one in schedules.values() if not one.history.stays_finished)
-        return {each.name: _edit(each, cluster, self._is_halting(each.name)) for each in histories}
+        return {
+            name: _edit(one.history, cluster, self._is_halting(name), self.pauses_on(name, cluster))
+            for name, one in schedules.items()
+            if not one.history.stays_finished
+        }
+
+    def pauses_on(self, name: str, cluster: str) -> tuple[str, ...]:
+        """The names of the experiment's pauses that are in force there, whether stored or not."""
+        if (schedule := self._by_cluster.get(cluster, {}).get(name)) is None:
+            return ()
+        waiting = (pause_name(name, one.id) for one in self.unstored_pauses(name) if one.covers(cluster))
+        return tuple(sorted({*schedule.pauses(cluster), *waiting}))
+
+    def unstored_pauses(self, name: str) -> list[Pause]:
+        return [
+            pause
+            for (its, pause), until_us in self._pausing.items()
+            if its == name and (self._read_us or 0) <= until_us
+            if name in self.histories and not self.histories[name].has_pause(pause.id)
+        ]
+
+    def treat_as_paused(self, pauses: Collection[tuple[str, Pause]]) -> None:
+        """In grants, whatever is stored. One that is no longer given holds until the next read."""
+        now_us = now.high_us if (now := self.now()) else self._read_us or 0
+        earlier = {key: min(us, now_us) for key, us in self._pausing.items() if (self._read_us or 0) <= us}
+        self._pausing, self._grants = earlier | dict.fromkeys(pauses, math.inf), {}
 
     def grants(self, cluster: str) -> tuple[ExperimentGrant, ...] | None:
         """None until there has been a read with fleet time."""
@@ -182,11 +211,14 @@ class Catalog:
                 if read_us < one.granted_until_us and not one.history.stays_finished
             )
             grants = filter(None, (schedule.grant(cluster, read_us) for schedule in live))
-            self._grants[cluster] = tuple(
-                msgspec.structs.replace(grant, halted=True) if self._is_halting(grant.name) else grant
-                for grant in fitted(grants, read_us)
-            )
+            self._grants[cluster] = tuple(self._as_asked(each, cluster) for each in fitted(grants, read_us))
         return self._grants[cluster]
+
+    def _as_asked(self, grant: ExperimentGrant, cluster: str) -> ExperimentGrant:
+        """With the halt and the pauses that are not stored yet."""
+        if self._is_halting(grant.name):
+            return msgspec.structs.replace(grant, halted=True)
+        return paused(grant, self.pauses_on(grant.name, cluster)) if self._pausing else grant
 
     def rounding(self, cluster: str) -> Rounding:
         """What nodes may round. It changes only with the copy, so a grant and the check of a batch agree."""
@@ -325,9 +357,18 @@ class Catalog:
 
         return await self._write(decide)
 
-    async def resume(self, name: str, author: str = "") -> History:
+    async def pause(self, name: str, pause: Pause) -> History:
         def decide(now_us: int) -> tuple[dict[str, bytes], History]:
-            history = changes.resume(self.histories, self.history(name), now_us, author)
+            history = changes.pause(self.history(name), pause, now_us)
+            return self._history_put(history), history
+
+        if earlier := await self._of_earlier_releases():
+            raise UnavailableError(f"An earlier release cannot pause, and {', '.join(earlier)} runs one.")
+        return await self._write(decide)
+
+    async def resume(self, name: str, author: str = "", request: str = "") -> History:
+        def decide(now_us: int) -> tuple[dict[str, bytes], History]:
+            history = changes.resume(self.histories, self.history(name), now_us, author, request)
             return self._history_put(history), history
 
         if earlier := await self._of_earlier_releases():
@@ -341,7 +382,11 @@ class Catalog:
         await self.read()
         while self.rollback.revisions_before == known.revisions_before:
             now_us = self.known_now().high_us
-            live = (name for name, each in self.histories.items() if each.state(now_us) in _LIVE)
+            live = (
+                name
+                for name, each in self.histories.items()
+                if each.state(now_us) in _LIVE or each.can_resume
+            )
             if name := next(live, None):
                 with contextlib.suppress(InputError):  # It has just finished.
                     await self.halt(name, "switchback", reason=ROLLED_BACK)
@@ -555,10 +600,10 @@ class Catalog:
         )
 
     def _horizon_moves(self, now_us: int) -> dict[str, bytes]:
-        """As many as one transaction takes."""
+        """As many as one transaction takes. Pauses whose time is up end in the same writes."""
         put: dict[str, bytes] = {}
         for name, history in self.histories.items():
-            if (moved := frozen(history, now_us)) is not history:
+            if (moved := frozen(changes.without_spent_pauses(history, now_us), now_us)) is not history:
                 value = moved.stored()
                 size_bytes = len(value) + sum(map(len, put.values()))
                 if put and (size_bytes > MAX_HISTORY_BYTES // 2 or len(put) == MAX_MOVES):
@@ -614,10 +659,10 @@ def _upgrade_first(field: str, why: str, earlier: Sequence[str]) -> InputError:
     return rules.refuse(field, f"{why}. Finish upgrading {', '.join(earlier)}, and try again.")
 
 
-def _edit(history: History, cluster: str, halting: bool) -> Edit:
+def _edit(history: History, cluster: str, halting: bool, pauses: tuple[str, ...]) -> Edit:
     suspended = any(each.until_us is None and each.stops(cluster) for each in history.suspensions)
     content = " ".join([history.versions[-1].digest, *sorted(history.withdrawn(cluster))])
-    return Edit(content, halting or history.halted_us is not None, suspended)
+    return Edit(content, halting or history.is_halted_for_good, suspended, pauses)
 
 
 def _credential_puts(credentials: Sequence[Credential]) -> dict[str, bytes]:

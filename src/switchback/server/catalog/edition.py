@@ -7,6 +7,7 @@ class Edit(NamedTuple):
     digest: str
     halted: bool
     suspended: bool
+    pauses: tuple[str, ...] = ()
 
 
 Edition = dict[str, Edit]

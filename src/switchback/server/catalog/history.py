@@ -4,13 +4,17 @@ import asyncio
 import contextlib
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from switchback.errors import UnavailableError
 from switchback.metadata import audit_trail
 from switchback.metadata.audit_trail import Act, Action, Event
 from switchback.metadata.store import MetaStore
+from switchback.schedule.durations import format_second
 from switchback.schedule.versions import History
 from switchback.server.catalog.catalog import Catalog
 from switchback.wording.edits import describe_halt, describe_version
+from switchback.wording.states import given_reason
 
 TRIM_EVERY_S = 60
 
@@ -50,6 +54,14 @@ def _acts_in(history: History) -> Iterator[Act]:
         runs = history.version_at(block).experiment.arms
         if one.until_us and one.candidate in ("", *runs):
             yield Act(one.until_us, "switchback", "resume", name, where)
+    for pause in (each for each in history.pauses if not each.is_restore):
+        until = replace(pause, until_us=None).until
+        yield Act(
+            pause.from_us, pause.by, "pause", name, f"{pause.where}, {until}{given_reason(pause.reason)}"
+        )
+        if pause.until_us:
+            why = f"{pause.where}, after the pause of {format_second(pause.from_us)}"
+            yield Act(pause.until_us, pause.lifted_by or "switchback", "resume", name, why)
     for gap in (each for each in history.gaps if each.cause == "restore"):
         yield Act(
             gap.created_us, gap.author, "resume", name, f"after a restore, from block {gap.end_block:,}"
@@ -57,6 +69,9 @@ def _acts_in(history: History) -> Iterator[Act]:
     if (halted_us := history.loss.halted_us if history.loss else history.halted_us) is not None:
         by = "switchback" if history.halted_itself else history.halted_by
         yield Act(halted_us, by, "halt", name, describe_halt(history, halted_us))
+    elif history.loss and history.loss.ended_us:
+        why = f"after a restore{given_reason(history.halt_reason)}"
+        yield Act(history.loss.ended_us, history.halted_by, "halt", name, why)
 
 
 def _touching(history: History, stored: list[Act]) -> Iterator[Act]:

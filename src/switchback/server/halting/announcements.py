@@ -85,7 +85,11 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
         if history.halting_verdict and after.verdict != self.verdict:
             text = f"{history.name}: {DO_NOT_SHIP} {history.halting_verdict.finding}"
             after = after._owing("verdict", history, now_us, text)
-        how = "was ended by a restore" if history.loss else "was halted" + given_reason(history.halt_reason)
+        how = (
+            "was paused by a restore"
+            if history.can_resume
+            else "was halted" + given_reason(history.halt_reason)
+        )
         how = f"halted itself, because {history.halted_itself}" if history.halted_itself else how
         return after._owing(
             "halted", history, now_us, f"{history.name} {how}. Its nodes are told to run control."

@@ -1,4 +1,4 @@
-"""Halts that take effect before they are committed, so that stopping needs no quorum.
+"""Halts and pauses that take effect before they are committed, so that stopping needs no quorum.
 
 Control and excluded is always safe, and a halt is final. So a server may act on one alone: it marks the
 experiment as halted in its grants, and names it to the nodes that it has to turn away. It tries to commit the
@@ -6,12 +6,15 @@ halt until that works. The commit is dated when it happens, since until then oth
 
 Results end when the halt was asked for. A server without fleet time cannot say when that is, and its wall
 clock may be wrong. So it notes its own clocks, and works out the date from the halt's age when it commits.
+
+A pause takes the same way, under its own name (see `wire.stops`). It cannot be lifted before it is committed,
+and the history then keeps its id, so that no server which was late can make it again.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from functools import partial
 
 import msgspec
@@ -19,14 +22,17 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US, ServerClock, SystemClock
 from switchback.errors import InputError, UnavailableError
+from switchback.schedule.pauses import Pause
 from switchback.schedule.versions import History, Trip
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.credentials import Credential
 from switchback.wire.limits import MAX_EXPERIMENTS
+from switchback.wire.stops import pause_name
 
 MAX_UNKNOWN_NAMES = MAX_EXPERIMENTS
 """Halts that wait, of experiments that this server has not heard of. They may be newer than its last read."""
 _RETRY_S = 0.25
+_ANSWERS_WITHIN_S = 6
 
 log = logging.getLogger(__name__)
 
@@ -41,11 +47,15 @@ class AskedHalt(msgspec.Struct, frozen=True):
     is_blind: bool = False
     """The server knew no experiment of that name. Then it holds only for one that existed by `asked_us`."""
     reason: str = ""
+    pause: tuple[str, Pause] | None = None
+    """With its experiment, if it is only a pause."""
 
 
 class KnownExperiment(msgspec.Struct, frozen=True):
     clusters: frozenset[str]
     halted: bool
+    pauses: tuple[Pause, ...] = ()
+    """Those in force."""
 
 
 class LastRead(msgspec.Struct, frozen=True):
@@ -54,6 +64,16 @@ class LastRead(msgspec.Struct, frozen=True):
     credentials: tuple[Credential, ...] = ()
     experiments: dict[str, KnownExperiment] = {}
     """Those that have not ended."""
+
+
+@contextlib.asynccontextmanager
+async def answering_in_time() -> AsyncIterator[None]:
+    """For a route. The stop holds already, and its commit goes on by itself, however long the store takes."""
+    try:
+        async with asyncio.timeout(_ANSWERS_WITHIN_S):
+            yield
+    except TimeoutError:
+        raise UnavailableError("The metadata store has not answered in time.") from None
 
 
 class Halts:
@@ -81,7 +101,9 @@ class Halts:
         if self._guard != catalog.guard and (now := catalog.now()):
             self._guard = catalog.guard
             experiments = {
-                name: KnownExperiment(frozenset(history.clusters()), history.halted_us is not None)
+                name: KnownExperiment(
+                    frozenset(history.clusters()), history.is_halted_for_good, history.open_pauses
+                )
                 for name, history in catalog.histories.items()
                 if history.end_us > now.low_us
             }
@@ -96,8 +118,11 @@ class Halts:
 
     def repeat_recalled(self) -> None:
         """The metadata will be replaced by a copy, which may lack the last halts that this server saw."""
-        for name in [name for name, known in self._last_read.experiments.items() if known.halted]:
-            self.ask(name, self.asked_now("switchback"))
+        for name, known in self._last_read.experiments.items():
+            if known.halted:
+                self.ask(name, self.asked_now("switchback"))
+            for pause in (each for each in known.pauses if not each.is_restore):
+                self.ask_pause(AskedHalt(pause.from_us, pause.by, pause=(name, pause)))
 
     def obey(self, uncommitted: Mapping[str, AskedHalt]) -> None:
         """From now on, these are the halts that wait."""
@@ -105,14 +130,28 @@ class Halts:
         self.uncommitted = uncommitted
         self._waiting.set() if uncommitted else self._waiting.clear()
         self._catalog.treat_as_halted(
-            {name: partial(self._is_meant, name, halt) for name, halt in uncommitted.items()}
+            {name: partial(self._is_meant, name, one) for name, one in uncommitted.items() if not one.pause}
         )
+        self._catalog.treat_as_paused([one.pause for one in uncommitted.values() if one.pause])
         if added:
             self._regrant()
 
     def in_force(self) -> dict[str, AskedHalt]:
         """Those that wait, less any whose name has been given to an experiment since."""
         return {name: halt for name, halt in self.uncommitted.items() if self._is_meant(name, halt)}
+
+    def told(self) -> dict[str, frozenset[str] | None]:
+        """The stops that doors tell of, and their clusters. None if the last read lacks the experiment."""
+        known, waiting = self.last_read.experiments, self.in_force()
+        halted = {name for name, one in waiting.items() if not one.pause}
+        halted.update(name for name, one in known.items() if one.halted)
+        pauses = [(name, pause) for name, one in known.items() for pause in one.pauses]
+        pauses += (one.pause for one in waiting.values() if one.pause and not self._is_stored("", one))
+        return {name: known[name].clusters if name in known else None for name in halted} | {
+            pause_name(name, pause.id): frozenset(filter(pause.covers, known[name].clusters))
+            for name, pause in pauses
+            if name in known
+        }
 
     def asked_now(self, by: str, reason: str = "") -> AskedHalt:
         if now := self._catalog.now():
@@ -130,8 +169,16 @@ class Halts:
         if earlier is None or (earlier.is_blind and not is_known):
             self.obey({**self.uncommitted, name: halt if is_known else replace(halt, is_blind=True)})
 
+    def ask_pause(self, asked: AskedHalt) -> str:
+        """It holds on this process at once. Return its name."""
+        assert asked.pause
+        name = pause_name(asked.pause[0], asked.pause[1].id)
+        if name not in self.uncommitted and not self._is_stored(name, asked):
+            self.obey({**self.uncommitted, name: asked})
+        return name
+
     async def commit(self, name: str) -> History:
-        """Of a halt that waits. On UnavailableError it goes on waiting."""
+        """Of a halt or a pause that waits. On UnavailableError it goes on waiting."""
         halt = self.uncommitted[name]
         try:
             if halt.is_blind:
@@ -140,9 +187,12 @@ class Halts:
                 self._catalog.history(name)
                 if not self._is_meant(name, halt := self.uncommitted.get(name, halt)):
                     raise InputError(f"{name} was created after this halt was asked for.")
-            history = await self._catalog.halt(
-                name, halt.by, halt.trip, self._date_us(halt), reason=halt.reason
-            )
+            if halt.pause:
+                history = await self._catalog.pause(halt.pause[0], halt.pause[1].dated(self._date_us(halt)))
+            else:
+                history = await self._catalog.halt(
+                    name, halt.by, halt.trip, self._date_us(halt), reason=halt.reason
+                )
         except InputError as error:
             if not self._catalog.restoration.done:  # It may be about to be rebuilt.
                 raise UnavailableError(str(error)) from error
@@ -155,15 +205,20 @@ class Halts:
         while True:
             await self._waiting.wait()
             await asyncio.sleep(_RETRY_S)
-            for name in list(self.uncommitted):
+            for name, halt in list(self.uncommitted.items()):
                 try:
                     with contextlib.suppress(UnavailableError):
-                        if (known := self._catalog.histories.get(name)) and known.halted_us is not None:
+                        if self._is_stored(name, halt):
                             self._forget(name)  # Another server has committed it.
                         elif name in self.uncommitted:
                             await self.commit(name)
                 except InputError as error:
                     log.warning("dropping the halt of %s: %s", name, error)
+
+    def _is_stored(self, name: str, halt: AskedHalt) -> bool:
+        if (history := self._catalog.histories.get(halt.pause[0] if halt.pause else name)) is None:
+            return False
+        return history.is_halted_for_good or bool(halt.pause and history.has_pause(halt.pause[1].id))
 
     def _is_meant(self, name: str, halt: AskedHalt) -> bool:
         """It is, unless the experiment is surely newer. A wall clock's word is not enough for that."""

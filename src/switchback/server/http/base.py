@@ -1,9 +1,9 @@
 """What every route shares: credentials, fresh reads, JSON bodies and errors.
 
 Under `/v1/`, GET takes a reader's or an admin's token and any other method an admin's. A token with the role
-`halt` can only halt. The catalog is read after the request arrives and before anything else, so every server
-gives the same answer, and a revoked token stops working everywhere at once. Under `/peer/`, only the servers'
-own token works.
+`halt` can only halt, pause, and see what is running. The catalog is read after the request arrives and before
+anything else, so every server gives the same answer, and a revoked token stops working everywhere at once.
+Under `/peer/`, only the servers' own token works.
 
 A team's token covers only some clusters. It may use a route whose path names an experiment or a cluster that
 it covers, and one that is marked `open_to_teams`. Every other route refuses it, so a new one cannot leak.
@@ -41,6 +41,7 @@ RESPONSES = web.AppKey("responses", Counter[int])
 _CALLER = web.RequestKey("caller", Credential)
 _WORKS_OFFLINE = "works_offline"
 _OPEN_TO_HALT_ROLE = "open_to_halt_role"
+_STOPS_TREATMENT = "stops_treatment"
 _OPEN_TO_TEAMS = "open_to_teams"
 _PUBLIC = "public"
 _HALT_WAITS_S = 0.2
@@ -75,6 +76,12 @@ def works_offline(handler: H) -> H:
 def open_to_halt_role(handler: H) -> H:
     setattr(handler, _OPEN_TO_HALT_ROLE, True)
     return handler
+
+
+def stops_treatment(handler: H) -> H:
+    """Marks a handler that a halt or a pause needs. It waits for no quorum, and keeps within the scope."""
+    setattr(handler, _STOPS_TREATMENT, True)
+    return works_offline(open_to_halt_role(open_to_teams(handler)))
 
 
 def open_to_teams(handler: H) -> H:
@@ -171,7 +178,7 @@ class _Gate:
     async def _check_user(self, request: web.Request, token: str) -> None:
         access, handler = self._catalog.access, request.match_info.handler
         offline = hasattr(handler, _WORKS_OFFLINE) and access.identify(token) is not None
-        halting = offline and hasattr(handler, _OPEN_TO_HALT_ROLE)
+        halting = offline and hasattr(handler, _STOPS_TREATMENT)
         offline = halting or (offline and self._catalog.revision > 0)  # Or there is no last copy to show.
         try:
             async with asyncio.timeout(_HALT_WAITS_S if halting else None):
@@ -189,7 +196,9 @@ class _Gate:
             )
         if credential.role == "halt":
             if not hasattr(handler, _OPEN_TO_HALT_ROLE):
-                raise web.HTTPForbidden(text="This token can only halt. Use a reader or admin credential.")
+                raise web.HTTPForbidden(
+                    text="This token can only halt, pause, list and see status. Use a reader or admin one."
+                )
         elif request.method not in ("GET", "HEAD"):
             require_admin(request)
         if not (credential.scope.is_whole or is_open_to_teams(handler)):
@@ -211,6 +220,7 @@ class _Gate:
         """Requests share the next read, so that no number of them can flood the metadata store."""
         if self._next_read is None:
             self._next_read = asyncio.create_task(self._read_in_turn())
+            self._next_read.add_done_callback(lambda done: done.cancelled() or done.exception())
         await asyncio.shield(self._next_read)
 
     async def _read_in_turn(self) -> None:

@@ -19,13 +19,13 @@ from switchback.schedule.versions import History
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary, schedule_view
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.halting.halt_store import HaltDisk
-from switchback.server.halting.halts import AskedHalt, Halts
+from switchback.server.halting.halts import AskedHalt, Halts, answering_in_time
 from switchback.server.http.base import (
     caller,
     open_to_halt_role,
     open_to_teams,
     require_clusters,
-    works_offline,
+    stops_treatment,
 )
 from switchback.server.http.routes import get, post
 from switchback.server.placement.shares import check_share
@@ -100,6 +100,7 @@ def routes(
     async def forecast(experiment: Experiment, force: bool) -> DiskForecast | None:
         return await forecaster.admit(experiment, force) if forecaster else None
 
+    @open_to_halt_role
     @open_to_teams
     async def listing(request: web.Request) -> Listing:
         """Every experiment."""
@@ -176,9 +177,7 @@ def routes(
         name, author = request.match_info["name"], caller(request).id
         return await catalog.set_aside(name, body.from_us, body.to_us, body.reason, author)
 
-    @works_offline
-    @open_to_halt_role
-    @open_to_teams
+    @stops_treatment
     async def halt(request: web.Request, query: _Why) -> Summary | PartialHalt:
         """Put every node on control, for good. With no quorum it holds on this server, which answers 503."""
         name = request.match_info["name"]
@@ -195,7 +194,8 @@ def routes(
             passing.add(task := asyncio.create_task(pass_on(name, asked)))
             task.add_done_callback(passing.discard)
         try:
-            return Summary.of(await halts.commit(name), now_us())
+            async with answering_in_time():
+                return Summary.of(await halts.commit(name), now_us())
         except UnavailableError:
             return _partial(name, halts.last_read.experiments, synced=await saving)
 

@@ -14,7 +14,8 @@ def routes(owners: Owners) -> list[web.RouteDef]:
     """A server answers these for itself and its owners, and an owner for itself."""
 
     async def status(request: web.Request) -> web.Response:
-        return json_response(await owners.own_report(bool(request.query.get("quick"))))
+        quick, explained = bool(request.query.get("quick")), request.query.get("explained", "")
+        return json_response(await owners.own_report(quick, explained))
 
     async def view(request: web.Request) -> web.Response:
         return json_response(await owners.view_shard(request.match_info["shard"], own=True))

@@ -4,21 +4,39 @@ import msgspec
 from aiohttp import web
 
 from switchback.api.blocks import Arms, Marked, MarkRequest, Node
-from switchback.api.checks import CheckRequest, ClusterCheck, Exposure
+from switchback.api.checks import CheckRequest, ClusterCheck, Exposure, Receipts
 from switchback.api.status import Status
-from switchback.errors import InputError
+from switchback.errors import InputError, UnavailableError
+from switchback.schedule.pauses import Pause
+from switchback.schedule.versions import History
 from switchback.server.core import Core
-from switchback.server.http.base import caller, open_to_halt_role, open_to_teams, works_offline
+from switchback.server.http.base import (
+    caller,
+    open_to_halt_role,
+    open_to_teams,
+    stops_treatment,
+    works_offline,
+)
 from switchback.server.http.routes import get, post
 from switchback.server.results.halted import exposures_of
 from switchback.server.results.owners import Owners, nodes_of
+from switchback.server.results.reach import stop_name
 from switchback.server.results.survey import Survey, recent
 from switchback.server.results.team_view import report_within
 from switchback.wire.vouch import MAX_QUESTION_BYTES, CacheFinding
 
 
+class _Stops(msgspec.Struct, frozen=True):
+    experiment: list[str]
+    pause: str = ""
+    """Its id. Without one, or for an experiment that is over, the answer is about the halt or the end."""
+    explain: int = 0
+    """With 1, say why each node of the first experiment owes no receipt."""
+
+
 def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
     @works_offline
+    @open_to_halt_role
     @open_to_teams
     async def status(request: web.Request) -> Status:
         """The servers, the experiments, and what needs attention."""
@@ -55,8 +73,42 @@ def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
         reports = [report_within(report, scope) for report in await owners.reports()]
         return exposures_of(core.catalog.within(scope, shared=True), history, reports)
 
+    def pause_of(history: History, id: str) -> Pause | None:
+        is_over = (now := core.catalog.now()) and history.state(now.low_us) == "finished"
+        if not id or is_over or history.halted_us is not None:
+            return None
+        known = (*history.pauses, *core.catalog.unstored_pauses(history.name))
+        if pause := next((each for each in known if each.id == id), None):
+            return pause
+        raise UnavailableError(f"This server has not heard of that pause of {history.name}.")
+
+    @stops_treatment
+    async def receipts(request: web.Request, query: _Stops) -> Receipts:
+        """What may still be on treatment after a pause or a halt. For a pause, it needs no quorum."""
+        scope = caller(request).scope
+        if not core.catalog.revision:
+            raise UnavailableError("This server has had no quorum since it started.")
+        seen = core.catalog.within(scope, shared=True)
+        first = seen.history(query.experiment[0])
+        explained = stop_name(first, pause_of(first, query.pause)) if query.explain else ""
+        reports = [report_within(report, scope) for report in await owners.reports(explained=explained)]
+        seen, found = core.catalog.within(scope, shared=True), {}
+        for history in map(seen.history, query.experiment):
+            pause = pause_of(history, query.pause)
+            if (
+                pause.until_us
+                if pause
+                else history.state(core.catalog.known_now().low_us) in ("waiting", "running")
+            ):
+                found[history.name] = [Exposure("cluster", "", "", "It is running, or has been resumed.")]
+            else:
+                found[history.name] = exposures_of(seen, history, reports, pause)
+        passed_over = [one for report in reports for reach in report.reaches for one in reach.passed_over]
+        return Receipts(found, passed_over)
+
     return [
         get("/v1/status", status),
+        get("/v1/receipts", receipts),
         get("/v1/clusters/{cluster}/nodes", nodes),
         post("/v1/clusters/{cluster}/marks", mark),
         post("/v1/clusters/{cluster}/cache-check", check_caches),

@@ -116,7 +116,7 @@ class OwnedShard:
         self.senders = Senders()
         self.withheld: Withheld | None = None
         self.halts_known_us: dict[str, int] = {}
-        """For each halt, the ledger's time when this owner's grants began to tell of it."""
+        """For each halt and pause, the ledger's time when this owner's grants began to tell of it."""
         self._owner = owner
         self._clones = Clones()
         self._about = {"cluster": name}
@@ -274,6 +274,7 @@ class OwnedShard:
     def receive(self, line: Line, message: Send | Renew | Close) -> None:
         if isinstance(message, Renew):
             line.sender.wants_grant = message.can_wait
+            line.sender.receipts = message.report or line.sender.receipts
             return None if message.can_wait else line.reply(self._grant(line.sender))
         self.senders.put(line.sender, message)
         if not (isinstance(message, Send) and message.can_wait):
@@ -305,7 +306,8 @@ class OwnedShard:
     def _note_halts(self) -> None:
         if self.held:
             known_us, at_us = self.halts_known_us, self.state.at_us
-            halted = (name for name, edit in self._edition.items() if edit.halted)
+            halted = [name for name, edit in self._edition.items() if edit.halted]
+            halted += (name for edit in self._edition.values() for name in edit.pauses)
             self.halts_known_us = {name: known_us.get(name, at_us) for name in halted}
 
     def answer(self, ready: Ready, welcome: Welcome) -> None:

@@ -8,6 +8,7 @@ from switchback.server.ingest.traffic import Meter
 from switchback.spans import Span
 from switchback.wire.batch import Group
 from switchback.wire.messages import Ack, Close, Hello, Send
+from switchback.wire.vouch import CacheReport
 
 
 class Sender:
@@ -28,6 +29,8 @@ class Sender:
         self.wants_grant = False
         """With its next answer."""
         self.last_ack: Ack | None = None
+        self.receipts: CacheReport | None = None
+        """From its last Renew that had any."""
         self.meter = Meter()
         self.groups: tuple[Group, ...] = ()
         """Of its latest batch."""

@@ -1,4 +1,4 @@
-"""What may still be on a halted experiment's treatment, in words, from what the shards' owners know."""
+"""What may still be on treatment after a halt or a pause, in words, from what the shards' owners know."""
 
 import math
 import shlex
@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterable, Iterator
 from switchback.api.checks import Exposure
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import LEASE_RANGE_US
 from switchback.schedule.versions import History, Loss
 from switchback.server.results.reach import (
@@ -16,6 +17,7 @@ from switchback.server.results.reach import (
     Unheard,
     end_in,
     is_leased,
+    stop_name,
 )
 from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US
 from switchback.wording.format import NAMED, count, instant, listed
@@ -30,11 +32,16 @@ def exposures(
     reaches: Iterable[Reach],
     unserved: Collection[str],
     now_us: int,
+    pause: Pause | None = None,
 ) -> Iterator[Exposure]:
-    """`running` are other experiments as they are in force now, which may have taken a setting over."""
-    clusters, unheard = history.clusters(), dict[str, list[Unheard | None]]()
-    may_lag = history.may_lag(now_us)
-    for cluster in sorted(unserved):
+    """Of that pause, or else of the experiment's end.
+
+    `running` are other experiments as they are in force now, which may have taken a setting over.
+    """
+    clusters = set(filter(pause.covers if pause else None, history.clusters()))
+    unheard, may_lag = dict[str, list[Unheard | None]](), history.may_lag(now_us)
+    leases_end_us = history.pause_leases_end_us(pause) if pause else history.leases_end_us
+    for cluster in sorted(clusters.intersection(unserved)):
         text = f"No working owner answered for {cluster}, so nothing is known of its nodes and agents."
         yield Exposure("cluster", cluster, cluster, text, pending=True)
     for reach in sorted(reaches, key=lambda each: each.cluster):
@@ -51,7 +58,7 @@ def exposures(
         named = {each.cache for each in reach.owing if not each.has_agent and ours & {*each.settings}}
         lease_us = history.longest_lease_us
         # A silence counts only the time in which the owner worked, so it can lag the lease.
-        for agent in reach.replaced if now_us < (history.leases_end_us or math.inf) or may_lag else ():
+        for agent in reach.replaced if now_us < (leases_end_us or math.inf) or may_lag else ():
             if agent.cache not in named and agent.silent_us < lease_us and ours.intersection(agent.settings):
                 named.add(agent.cache)
                 yield _of_replaced(cluster, agent.cache)
@@ -59,10 +66,10 @@ def exposures(
             if each.experiment == history.name and not 0 < each.ended_us < history.experiment.start_us:
                 yield _of_node(cluster, each)
         if may_lag or now_us < end_in(history, cluster):
-            nodes = reach.unheard.get(history.name) if reach.has_receipts else None
+            nodes = reach.unheard.get(stop_name(history, pause)) if reach.has_receipts else None
             unheard.setdefault(cluster, []).append(nodes)
-    if is_leased(history, now_us):
-        yield from filter(None, (_of_unheard(history, *each, now_us) for each in unheard.items()))
+    if is_leased(history, now_us, pause):
+        yield from filter(None, (_of_unheard(history, pause, *each, now_us) for each in unheard.items()))
     elif history.loss and history.loss.halted_us is None:
         yield from _of_lost_edits(history.name, history.loss, now_us)
 
@@ -85,12 +92,17 @@ def joined_after_backup(history: History, reach: Reach) -> bool:
     return history.loss is not None and history.name in named
 
 
-def _of_unheard(history: History, cluster: str, shards: list[Unheard | None], now_us: int) -> Exposure | None:
-    """A shard has None until its owner knows of the halt, or if that reads no receipts."""
+def _of_unheard(
+    history: History, pause: Pause | None, cluster: str, shards: list[Unheard | None], now_us: int
+) -> Exposure | None:
+    """A shard has None until its owner knows of the stop, or if that reads no receipts."""
     known, until = [each for each in shards if each], instant(history.all_leases_end_us)
-    news = "jump of fleet time" if history.halted_us is None else "halt"
+    news, asked_us = "jump of fleet time" if history.halted_us is None else "halt", history.halted_us
+    if pause:
+        news, asked_us, end_us = "pause", pause.from_us, history.pause_leases_end_us(pause)
+        until = instant(end_us) if end_us else "a lease after the pause is committed"
     named = sorted(name for each in known for name in each.named)
-    pending = history.halted_us is not None and now_us < history.halted_us + HEARD_WITHIN_US
+    pending = asked_us is not None and now_us < asked_us + HEARD_WITHIN_US
     if history.loss:
         pending = False
         text = (
@@ -107,7 +119,9 @@ def _of_unheard(history: History, cluster: str, shards: list[Unheard | None], no
             f"The {news} is not known to have reached {count(total, 'node')} of {cluster} ({names}). One "
             f"that is cut off follows the schedule until {until} at most. For one that is dead, run `{mark}`."
         )
-        if history.halted_us is not None:
+        if pause:
+            text += " An SDK or agent of 0.7.0 obeys a pause, but cannot confirm it."
+        elif history.halted_us is not None:
             text += " An SDK or agent of 0.6.0 obeys a halt, but cannot confirm it."
     else:
         return None
@@ -136,7 +150,7 @@ def _of_node(cluster: str, owing: Unconfirmed) -> Exposure:
 def _of_replaced(cluster: str, cache: str) -> Exposure:
     mark = shlex.join(["switchback", "mark", cluster, cache, "--gone"])
     text = (
-        f"{cache} of {cluster}: an earlier agent of that name did not hear the halt. If it is alive, it can "
+        f"{cache} of {cluster}: an earlier agent of that name did not hear of this. If it is alive, it can "
         f"set treatment until its lease ends. Make sure that it has stopped, and run `{mark}`."
     )
     return Exposure("cache", cluster, cache, text, pending=True)

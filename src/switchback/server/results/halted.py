@@ -1,28 +1,39 @@
-"""What the servers' reports show to be left of halted or ended experiments, for all that tells of it."""
+"""What the servers' reports show to be left of halted, paused or ended experiments."""
 
 import shlex
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
+from msgspec.structs import replace
+
 from switchback.api.checks import Exposure
 from switchback.api.status import Concern
 from switchback.clock import SECOND_US
-from switchback.schedule.durations import format_instant
+from switchback.schedule.durations import format_instant, format_second
+from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import LEASE_RANGE_US
 from switchback.schedule.versions import History
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.results.exposure import HEARD_WITHIN_US, exposures, joined_after_backup
 from switchback.server.results.owners import SelfReport, served_clusters
 from switchback.server.results.reach import is_leased
+from switchback.wording.states import pause_sentence
 
 _TOLD = 5
 _HANDED_OVER_US = 24 * 3600 * SECOND_US
 """After this, a target that a later experiment has driven is that one's concern alone."""
 
 
-def exposures_of(catalog: Catalog, history: History, reports: Sequence[SelfReport]) -> list[Exposure]:
-    """A server that cannot work may have lost its shards, and hears from no node."""
-    now_us, working = catalog.known_now().middle_us, [each for each in reports if each.server.works]
+def exposures_of(
+    catalog: Catalog, history: History, reports: Sequence[SelfReport], pause: Pause | None = None
+) -> list[Exposure]:
+    """A server that cannot work may have lost its shards to one that can. If none can, each has kept them."""
+    now = catalog.now() if pause else catalog.known_now()
+    now_us = now.middle_us if now else _unknown_now_us(history, pause)
+    working, silent = [each for each in reports if each.server.works], []
+    if pause and not working:
+        working = [each for each in reports if each.server.up]
+        silent = [_of_silent_server(each.server.name) for each in reports if not each.server.up]
     running = [
         other.version_at(other.experiment.block_at(now_us)).experiment
         for other in catalog.histories.values()
@@ -30,7 +41,42 @@ def exposures_of(catalog: Catalog, history: History, reports: Sequence[SelfRepor
     ]
     reaches = (reach for report in working for reach in report.reaches)
     unserved = (history.clusters() & catalog.clusters()) - served_clusters(working)
-    return list(exposures(history, running, reaches, unserved, now_us))
+    found = [*silent, *exposures(history, running, reaches, unserved, now_us, pause)]
+    if now is None:
+        text = "This server does not know fleet time, so it can take no receipt."
+        return [Exposure("cluster", "", "", text, True), *(replace(each, pending=False) for each in found)]
+    return found
+
+
+def _unknown_now_us(history: History, pause: Pause | None) -> int:
+    """A time at which no lease has ended."""
+    return min(pause.from_us if pause else 0, history.experiment.start_us)
+
+
+def _of_silent_server(name: str) -> Exposure:
+    text = (
+        f"There is no quorum, and {name} did not answer. It may serve nodes that the others do not know of."
+    )
+    return Exposure("cluster", "", name, text, pending=True)
+
+
+def of_pauses(catalog: Catalog, reports: Sequence[SelfReport]) -> Iterator[Concern]:
+    """Each paused experiment, and what `pause` would say of it now, if that is anything."""
+    if (now := catalog.now()) is None:
+        return
+    for name, history in catalog.histories.items():
+        resume = shlex.join(["switchback", "resume", name])
+        if history.can_resume and now.middle_us < history.experiment.end_us:
+            text = (
+                f"A restore has paused {name}. It can go on from {format_second(history.all_leases_end_us)}."
+            )
+            yield Concern("verdict", text, resume, experiments=[name])
+        elif pauses := [*history.paused(now.middle_us), *catalog.unstored_pauses(name)]:
+            latest = {each.clusters: each for each in pauses}.values()
+            found = (each.text for pause in latest for each in exposures_of(catalog, history, reports, pause))
+            if texts := list(dict.fromkeys(found)):
+                yield _concern(name, "is paused", texts)
+            yield Concern("verdict", f"{name}: {pause_sentence(pauses)}", resume, experiments=[name])
 
 
 def of_halts(catalog: Catalog, reports: Sequence[SelfReport]) -> Iterator[Concern]:
@@ -48,7 +94,10 @@ def of_halts(catalog: Catalog, reports: Sequence[SelfReport]) -> Iterator[Concer
             continue
         found = exposures_of(catalog, history, reports)
         if texts := [each.text for each in found if leased or each.kind != "cluster"]:
-            yield _concern(name, "is halted", texts, shlex.join(["switchback", "halt", name]))
+            if history.can_resume:  # A halt would tell no more, and would be final.
+                yield _concern(name, "is paused by a restore", texts)
+            else:
+                yield _concern(name, "is halted", texts, shlex.join(["switchback", "halt", name]))
 
 
 def of_ends(catalog: Catalog, reports: Sequence[SelfReport]) -> Iterator[Concern]:

@@ -114,13 +114,19 @@ class LocalShards:
         )
         return await check_shard(self._shard(name), question)
 
-    async def report(self) -> SelfReport:
+    async def report(self, explained: str = "") -> SelfReport:
+        """`explained` names a stop, for which it says why each stream owes no receipt."""
         shards, waiting, streams, load = [], list[WaitingBlock](), 0, 0.0
         traffic, sights, reaches = list[Traffic](), list[Sight](), list[Reach]()
         rosters, caches, next_shards = list[RosterSummary](), list[CacheTrouble](), list[str]()
         stretch, now = 0, self._core.time.now()
-        halts = [
-            each for each in self._core.catalog.histories.values() if now and is_leased(each, now.low_us)
+        catalog = self._core.catalog
+        halts = [each for each in catalog.histories.values() if now and is_leased(each, now.low_us)]
+        pauses = [
+            (history, pause)
+            for name, history in catalog.histories.items()
+            for pause in (*history.open_pauses, *catalog.unstored_pauses(name))
+            if not history.loss and is_leased(history, now.low_us if now else 0, pause)
         ]
         for name, shard in sorted(self._core.shards.items()):
             with contextlib.suppress(UnavailableError):
@@ -131,7 +137,7 @@ class LocalShards:
                 rosters += [_roster_summary(view)] if view.streams else []
                 caches += shard.cache_troubles()
                 sights += sights_of(shard)
-                reaches.append(reach_of(shard, halts))
+                reaches.append(reach_of(shard, halts, pauses, explained))
                 traffic.append(
                     traffic_of(view.cluster, [each.meter for each in shard.senders.by_stream.values()])
                 )
@@ -225,25 +231,27 @@ class Owners:
             return await self._here.check(shard, request)
         return await self._call(owner, f"shards/{shard}/check", ClusterCheck, request, MARK_TIMEOUT_S)
 
-    async def own_report(self, quick: bool = False) -> SelfReport:
+    async def own_report(self, quick: bool = False, explained: str = "") -> SelfReport:
         """Those who want a `quick` one share it, so that no number of reads can keep the owners reporting."""
         if not quick:
-            return await self._new_report()
+            return await self._new_report(explained)
         now_s = asyncio.get_running_loop().time()
         if self._shared is None or now_s - self._shared[0] > _SHARED_FOR_S:
             self._shared = now_s, outliving(self._new_report())
         return await asyncio.shield(self._shared[1])
 
-    async def _new_report(self) -> SelfReport:
+    async def _new_report(self, explained: str = "") -> SelfReport:
         """A worker that does not answer is left out, so its shards show as having no owner."""
 
         async def ask(worker: Member) -> SelfReport | None:
             with contextlib.suppress(UnavailableError):
-                return await self._call(worker, "status", SelfReport, timeout_s=WORKER_TIMEOUT_S)
+                return await self._call(
+                    worker, "status", SelfReport, timeout_s=WORKER_TIMEOUT_S, explained=explained
+                )
             return None
 
         workers = [b for b in self._core.membership.live() if b.worker_of == self._here.identity.name]
-        own, answers = await asyncio.gather(self._here.report(), asyncio.gather(*map(ask, workers)))
+        own, answers = await asyncio.gather(self._here.report(explained), asyncio.gather(*map(ask, workers)))
         parts = [own, *filter(None, answers)]
         server = msgspec.structs.replace(
             own.server,
@@ -266,15 +274,17 @@ class Owners:
             denials=[denial for part in parts for denial in part.denials],
         )
 
-    async def reports(self, quick: bool = False) -> list[SelfReport]:
+    async def reports(self, quick: bool = False, explained: str = "") -> list[SelfReport]:
         """From every server. One that does not answer gets a report that says so."""
 
         async def ask(member: Member) -> SelfReport:
             try:
                 async with asyncio.timeout(QUICK_PATIENCE_S if quick else None):
                     if member.name == self._here.identity.name:
-                        return await self.own_report(quick)
-                    return await self._call(member, "status", SelfReport, quick="yes" if quick else "")
+                        return await self.own_report(quick, explained)
+                    return await self._call(
+                        member, "status", SelfReport, quick="yes" if quick else "", explained=explained
+                    )
             except (UnavailableError, TimeoutError) as error:
                 beats = self._core.healthy and member.name in (
                     each.name for each in self._core.membership.live()

@@ -1,11 +1,12 @@
-"""What a shard's owner knows to be beyond a halt's reach.
+"""What a shard's owner knows to be beyond the reach of a halt or a pause.
 
 Whoever may apply treatment owes control. A target is back once its agent has read control. A node is back
-once its own receipt names the halt, or its lease has ended: one that can send may not be able to hear, and a
+once its own receipt names the stop, or its lease has ended: one that can send may not be able to hear, and a
 dead node looks like a cut-off one. It is also back once its own clock has passed its cluster's last block,
 which after a jump of fleet time only its watermark shows.
 """
 
+import math
 import shlex
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -14,17 +15,20 @@ from functools import partial
 
 import msgspec
 
+from switchback.api.checks import Excuse, PassedOver
 from switchback.errors import FormatError
-from switchback.ledger.callbacks import SHARED
+from switchback.ledger.callbacks import SHARED, Callback
 from switchback.ledger.roster import RosterEntry
 from switchback.ledger.state import State
 from switchback.ledger.targets import Target
+from switchback.schedule.pauses import Pause
 from switchback.schedule.versions import History
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.senders import Sender
 from switchback.server.results.by_cluster import NAMED_STREAMS
 from switchback.wire.batch import decode_batch
 from switchback.wire.messages import Send
+from switchback.wire.stops import is_stop_of, pause_name
 from switchback.wire.vouch import CacheReport, CacheState
 from switchback.wording.format import listed
 
@@ -91,12 +95,19 @@ class Reach(msgspec.Struct, frozen=True):
     """For `status`."""
     replaced: list[Replaced] = []
     unheard: dict[str, Unheard] = {}
-    """For each experiment that the owner knows to be over, until its leases have ended."""
+    """For each experiment that the owner knows to be over, and each pause, until its leases have ended."""
     has_receipts: bool = False
     """Or else the owner is of the last release, and takes any batch for one."""
+    passed_over: list[PassedOver] = []
+    """For the stop that was asked about."""
 
 
-def reach_of(shard: OwnedShard, halts: Iterable[History] = ()) -> Reach:
+def reach_of(
+    shard: OwnedShard,
+    halts: Iterable[History] = (),
+    pauses: Iterable[tuple[History, Pause]] = (),
+    explained: str = "",
+) -> Reach:
     state, agents = shard.state, {each.hello.node: each for each in shard.senders.agents()}
     caches = (
         (name, _as_last_said(cache, agents.get(name))) for name, cache in sorted(state.targets.known.items())
@@ -120,79 +131,117 @@ def reach_of(shard: OwnedShard, halts: Iterable[History] = ()) -> Reach:
         list(_unconfirmed(state, shard.senders.by_stream, waiting)),
         [*_callback_troubles(state, shard.senders.by_stream), *_overwritten(state)],
     )
+    stops = {stop_name(each): each for each in halts}
+    stops |= {stop_name(history, pause): history for history, pause in pauses if pause.covers(state.cluster)}
+    stops = {name: history for name, history in stops.items() if state.cluster in history.clusters()}
+
+    def known_us(stop: str) -> int:
+        return shard.halts_known_us.get(stop, state.at_us)
+
+    passed_over = [
+        PassedOver(state.cluster, state.roster.streams[key].node, key, why)
+        for key, why in (
+            _excuses(state, stops[explained], known_us(explained), waiting, explained)
+            if explained in stops
+            else ()
+        )
+        if why
+    ]
     return Reach(
         *(state.cluster, owing, [], 0, [], unconfirmed, troubles),
         replaced=list(_replaced(state, shard.senders.by_stream)),
         unheard={
-            each.name: unheard_in(state, each, shard.halts_known_us.get(each.name, state.at_us), waiting)
-            for each in halts
-            if state.cluster in each.clusters()
+            name: unheard_in(state, each, known_us(name), waiting, name) for name, each in stops.items()
         },
         has_receipts=True,
+        passed_over=passed_over,
     )
 
 
-def _waiting_report(sender: Sender | None) -> CacheReport | None:
-    """It is true though its batch cannot be stored, as on a full disk."""
+def stop_name(history: History, pause: Pause | None = None) -> str:
+    """Of that pause, or else of what has ended the experiment."""
+    pause = pause or (history.loss.pause if history.loss and history.can_resume else None)
+    return pause_name(history.name, pause.id) if pause else history.name
+
+
+def _waiting_reports(sender: Sender | None) -> Iterator[CacheReport]:
+    """They are true though they cannot be stored, as on a full disk or with no quorum."""
+    if sender and sender.receipts:
+        yield sender.receipts
     if sender and (last := next((each for each in reversed(sender.inbox) if isinstance(each, Send)), None)):
         with suppress(FormatError):  # It is refused when its turn comes.
-            return decode_batch(last.batch).cache
-    return None
+            yield from filter(None, [decode_batch(last.batch).cache])
 
 
 def _waiting_receipts(shard: OwnedShard, stream: str) -> tuple[str, ...]:
-    report = _waiting_report(shard.senders.by_stream.get(stream))
-    return report.node.halts if report and report.node else ()
+    """One for a pause that has been lifted says nothing of the present."""
+    reports = (each.node for each in _waiting_reports(shard.senders.by_stream.get(stream)) if each.node)
+    return tuple(name for each in reports for name in each.halts if name in shard.halts_known_us)
 
 
 def _as_last_said(cache: Target, agent: Sender | None) -> Target:
     """Only the agent that stored a pending restore can take it back. It would store another before it set
     treatment again."""
-    if (stored := cache.state) and stored.pending_restore and (report := _waiting_report(agent)):
-        said = report.state
-        if said and not said.pending_restore and said.agent == stored.agent and said.at_us > stored.at_us:
-            return msgspec.structs.replace(cache, state=said)
+    if (stored := cache.state) and stored.pending_restore:
+        for said in (each.state for each in _waiting_reports(agent)):
+            if said and not said.pending_restore and said.agent == stored.agent and said.at_us > stored.at_us:
+                return msgspec.structs.replace(cache, state=said)
     return cache
 
 
 def unheard_in(
-    state: State, history: History, known_us: int, waiting: Callable[[str], tuple[str, ...]]
+    state: State, history: History, known_us: int, waiting: Callable[[str], tuple[str, ...]], stop: str = ""
 ) -> Unheard:
-    """No stream is born after it joins. So one that was born after `known_us` has had only halted grants."""
-    halt, end_us = history.name, end_in(history, state.cluster)
-    applying = {  # Those are named as `Unconfirmed`.
-        key for key, each in state.callbacks.live.items() if any(d.experiment == halt for d in each.duties)
-    }
-    nodes = [
-        entry.node
-        for key, entry in state.roster.streams.items()
-        if entry.born_us <= known_us
-        and key not in applying
-        and _owes_receipt(entry, halt, end_us, state.at_us, partial(waiting, key))
-    ]
+    excuses = _excuses(state, history, known_us, waiting, stop or stop_name(history))
+    nodes = [state.roster.streams[key].node for key, why in excuses if why is None]
     return Unheard(len(nodes), sorted(nodes)[:NAMED_STREAMS])
 
 
-def _owes_receipt(
-    entry: RosterEntry, halt: str, end_us: int, now_us: int, waiting: Callable[[], tuple[str, ...]]
-) -> bool:
-    """A stream does not speak for its clone. An agent that has yet to report may be handing out arms."""
+def _excuses(
+    state: State, history: History, known_us: int, waiting: Callable[[str], tuple[str, ...]], stop: str
+) -> Iterator[tuple[str, Excuse | None]]:
+    """By stream. One whose callback has a duty is left out, since it is named as `Unconfirmed`."""
+    end_us, callbacks = end_in(history, state.cluster), state.callbacks.live
+    for key, entry in state.roster.streams.items():
+        unstored = partial(waiting, key)
+        if key not in callbacks or history.name not in _duties(callbacks[key], unstored):
+            yield key, _excuse(entry, stop, known_us, end_us, state.at_us, unstored)
+
+
+def _excuse(
+    entry: RosterEntry,
+    stop: str,
+    known_us: int,
+    end_us: int,
+    now_us: int,
+    waiting: Callable[[], tuple[str, ...]],
+) -> Excuse | None:
+    """The one rule for receipts. None if the stream owes one.
+
+    No stream is born after it joins, so one that was born after `known_us` has had only stopped grants.
+    A stream does not speak for its clone. An agent that has yet to report may be handing out arms.
+    """
+    if entry.born_us > known_us:
+        return "born_later"
     if entry.cut_off_places and any(gap.to_us > now_us for gap in entry.gaps):
-        return True
-    if (
-        entry.ended_us is not None
-        or entry.role not in ("app", "cache", "agent")
-        or entry.watermark_us >= end_us
-    ):
-        return False
-    if (report := entry.report) is None:
-        return halt not in waiting()
-    hands_out_arms = entry.role != "agent" or report.serves_apps
-    return hands_out_arms and halt not in report.halts and halt not in waiting()
+        return None
+    if entry.ended_us is not None:
+        return "ended"
+    if entry.watermark_us >= end_us:
+        return "past_last_block"
+    serves_apps = entry.role == "agent" and (entry.report is None or entry.report.serves_apps)
+    if not (serves_apps or entry.role in ("app", "cache")):
+        return "hands_out_no_arm"
+    return "receipt" if (entry.report and stop in entry.report.halts) or stop in waiting() else None
 
 
-def is_leased(history: History, now_us: int) -> bool:
-    """It is over, and a node that has not heard so may yet run its treatment."""
+def is_leased(history: History, now_us: int, pause: Pause | None = None) -> bool:
+    """It is over, or has that pause, and a node that has not heard so may yet run its treatment."""
+    if pause:
+        leases_end_us = history.pause_leases_end_us(pause) or math.inf
+        return max(now_us, history.experiment.start_us) < min(
+            leases_end_us, history.end_us
+        ) or history.may_lag(now_us)
     if history.may_lag(now_us) and history.state(now_us) in ("halted", "finished"):
         return True
     if history.halted_us is None or history.leases_end_us is None:
@@ -218,15 +267,20 @@ def _replaced(state: State, connected: Collection[str]) -> Iterator[Replaced]:
             yield Replaced(entry.node, list(entry.report.drives), state.worked_us - entry.heard_worked_us)
 
 
+def _duties(callback: Callback, waiting: Callable[[], tuple[str, ...]]) -> list[str]:
+    """The experiments whose treatment it may be on. It gives a receipt only once it has no such duty left."""
+    receipts = waiting() if callback.duties and not callback.is_shared else ()
+    names = (duty.experiment for duty in callback.duties)
+    return [name for name in names if not any(is_stop_of(name, each) for each in receipts)]
+
+
 def _unconfirmed(
     state: State, connected: Collection[str], waiting: Callable[[str], tuple[str, ...]]
 ) -> Iterator[Unconfirmed]:
-    """A callback gives its receipt only once it has no duty left."""
     live = (
-        Unconfirmed(each.node, duty.experiment, 0, key in connected, each.failure)
+        Unconfirmed(each.node, experiment, 0, key in connected, each.failure)
         for key, each in state.callbacks.live.items()
-        for duty in each.duties
-        if each.is_shared or duty.experiment not in waiting(key)
+        for experiment in _duties(each, partial(waiting, key))
     )
     ended = (
         Unconfirmed(node, experiment, each.ended_us, False, "")

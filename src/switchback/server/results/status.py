@@ -15,7 +15,7 @@ from switchback.server.results import nodes
 from switchback.server.results.blindness import of_blindness
 from switchback.server.results.by_cluster import roster_summaries, waiting_blocks
 from switchback.server.results.denials import lasting, of_denials
-from switchback.server.results.halted import of_ends, of_halts, of_lost_experiments
+from switchback.server.results.halted import of_ends, of_halts, of_lost_experiments, of_pauses
 from switchback.server.results.owners import SelfReport, served_clusters
 from switchback.server.results.rollback import of_rollback
 from switchback.wire.vouch import Trouble
@@ -52,12 +52,13 @@ def status_of(
     )
     of_caches = [_of_cache(each, _under_way_on(catalog, each.cluster)) for each in caches]
     problems = [*_problems(catalog, reports, served), *(c for c in of_caches if c.urgent)]
-    problems[:0] = *of_halts(catalog, reports), *of_ends(catalog, reports)
+    pauses = list(of_pauses(catalog, reports))
+    problems[:0] = *of_halts(catalog, reports), *(c for c in pauses if c.urgent), *of_ends(catalog, reports)
     problems += of_lost_experiments(catalog, reports)
     problems += of_rollback(catalog)
     if disk and disk.full_at_us:
         problems.append(Concern("install", f"{outlook(disk)} {MAKE_ROOM}", urgent=True))
-    notes = [concern for concern in of_caches if not concern.urgent]
+    notes = [concern for concern in (*pauses, *of_caches) if not concern.urgent]
     experiments, of_nodes = [], []
     if now_us is not None:
         histories = catalog.histories

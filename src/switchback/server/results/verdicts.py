@@ -31,6 +31,8 @@ async def basis_of(history: History, reader: Reader) -> Basis:
         (str(one), one.clusters, one.from_us, one.until_us, one.suspect) for one in history.suspensions
     ]:
         key += " suspended " + blake3(msgspec.json.encode(told)).hexdigest(8)
+    if history.pauses:
+        key += " paused " + blake3(msgspec.json.encode(history.pauses)).hexdigest(8)
     return Basis(f"{key} {RELEASE}", bool(recent.sealed_until), end == history.blocks)
 
 

@@ -1,4 +1,4 @@
-"""Which clusters run treatment now, and since when. That follows from the schedule and the suspensions."""
+"""Which clusters run treatment now, and since when. That follows from the schedule and the withdrawals."""
 
 from functools import lru_cache
 from itertools import compress
@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from switchback.schedule.experiment import MINUTE_US
+from switchback.schedule.pauses import Pause
 from switchback.schedule.versions import History, Suspension, Version
 from switchback.server.watch.rules.signals import Flags
 from switchback.spans import Span, Spans, common, union
@@ -25,9 +26,11 @@ class Exposure:
         """As scheduled now."""
         self._blocks = range(0)
         self._arms = np.zeros((len(self.rows), 0), np.int8)
-        self._known: tuple[int, tuple[Suspension, ...]] | None = None
+        self._known: tuple[int, tuple[Suspension, ...], tuple[Pause, ...]] | None = None
         self.suspensions: list[Suspension] = []
         """Those of this version's arms."""
+        self._withdrawals: list[Suspension | Pause] = []
+        """Those, and the pauses."""
         self.treated = np.zeros(len(self.rows), bool)
         self.flipped_us: NDArray[np.int64] = np.zeros(len(self.rows), np.int64)
         self._scheduled_us = self.flipped_us
@@ -47,29 +50,32 @@ class Exposure:
         """The number that its arm has in this version. None for a candidate that has been dropped."""
         return self._numbers.get(suspension.candidate) if suspension.candidate else suspension.arm
 
-    def _withdrawn_by(self, suspension: Suspension) -> Flags:
+    def _withdrawn_by(self, suspension: Suspension | Pause) -> Flags:
+        if isinstance(suspension, Pause):
+            return np.array([suspension.covers(cluster) for cluster in self.rows])
         covered = self.covered_by(suspension)
         return covered & (self.arms == self.arm_of(suspension)) if suspension.candidate else covered
 
     def advance(self, history: History, now_us: int) -> None:
         grid = self.version.experiment
         block = grid.block_at(now_us)
-        if self._known == (block, history.suspensions):
+        if self._known == (block, history.suspensions, history.pauses):
             return
-        self._known = block, history.suspensions
+        self._known = block, history.suspensions, history.pauses
         self.suspensions = [each for each in history.suspensions if self.arm_of(each) is not None]
+        self._withdrawals = [*self.suspensions, *history.pauses]
         so_far = self._arms_until(block)
         changes = np.diff(so_far, axis=1, prepend=-1) != 0
         flipped_us = grid.start_us + (block - changes[:, ::-1].argmax(axis=1)) * grid.block_us
         self.arms = so_far[:, -1]
         treated, self._scheduled_us = self.arms != 0, flipped_us.copy()
-        for each in self.suspensions:
+        for each in self._withdrawals:
             if each.until_us and each.until_us > flipped_us.min():
                 covered = self._withdrawn_by(each)
                 flipped_us[covered & treated] = flipped_us[covered & treated].clip(each.until_us)
                 stayed_off = covered & ~treated & (each.from_us < flipped_us) & (flipped_us <= each.until_us)
                 flipped_us[stayed_off] = each.from_us
-        for each in self.suspensions:
+        for each in self._withdrawals:
             if each.until_us is None:
                 covered = self._withdrawn_by(each)
                 flipped_us[covered & (treated | (flipped_us > each.from_us))] = each.from_us
@@ -120,7 +126,7 @@ class Exposure:
         cluster = list(self.rows)[row]
         edges_us = self._spans_us(self._arms[row] | self.is_blurred, self._blocks.start).clip(from_us, to_us)
         stays_us = [(first, end) for first, end in edges_us.tolist() if first < end]
-        for each in self.suspensions:
+        for each in self._withdrawals:
             if (until_us := each.until_us or to_us) > from_us and each.covers(cluster):
                 parts = (((a, min(b, each.from_us)), (max(a, until_us), b)) for a, b in stays_us)
                 stays_us = [(first, end) for both in parts for first, end in both if first < end]

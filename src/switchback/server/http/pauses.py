@@ -1,0 +1,207 @@
+"""Routes that pause and resume experiments."""
+
+import asyncio
+from collections.abc import Callable, Coroutine, Iterator
+from typing import Any, Literal
+
+import msgspec
+from aiohttp import web
+from blake3 import blake3
+
+from switchback.api.pauses import LONGEST_US, PartialPause, Paused, PauseRequest, Resumed, ResumeRequest
+from switchback.errors import InputError, UnavailableError
+from switchback.schedule import changes, rules
+from switchback.schedule.durations import parse_duration_us
+from switchback.schedule.pause_costs import cost_of
+from switchback.schedule.pauses import MAX_IN_FORCE, Pause
+from switchback.schedule.versions import History
+from switchback.schedule.views import Summary
+from switchback.server.catalog.catalog import Catalog
+from switchback.server.catalog.credentials import Credential
+from switchback.server.catalog.scope import Scope, check_patterns
+from switchback.server.halting.halt_store import HaltDisk
+from switchback.server.halting.halts import AskedHalt, Halts, KnownExperiment, answering_in_time
+from switchback.server.http.base import caller, open_to_teams, stops_treatment
+from switchback.server.http.routes import post
+from switchback.wording.format import listed
+
+_ANSWERS: dict[type, int] = {Paused: 200, PartialPause: 503}
+_ID_BYTES = 6
+
+
+class Alert(msgspec.Struct, frozen=True, rename="camel"):
+    status: Literal["firing", "resolved"]
+    labels: dict[str, str] = {}
+    annotations: dict[str, str] = {}
+    starts_at: str = ""
+
+
+class Notification(msgspec.Struct, frozen=True):
+    """What Alertmanager posts to a webhook, in version 4."""
+
+    alerts: list[Alert]
+
+
+class _Choice(msgspec.Struct, frozen=True):
+    experiment: str = ""
+    cluster: list[str] = []
+    duration: str = ""
+
+
+def routes(
+    catalog: Catalog,
+    halts: Halts,
+    disk: HaltDisk,
+    pass_on: Callable[[str, AskedHalt], Coroutine[Any, Any, None]] | None = None,
+) -> list[web.RouteDef]:
+    tasks: set[asyncio.Task[Any]] = set()
+
+    def begin(work: Coroutine[Any, Any, Any]) -> None:
+        tasks.add(task := asyncio.create_task(work))
+        task.add_done_callback(tasks.discard)
+
+    def ask(name: str, pause: Pause, scope: Scope, asked: AskedHalt) -> dict[str, str]:
+        """By experiment, the name of its pause. It goes by the last read, and holds at once."""
+        found = {}
+        for each, known in halts.last_read.experiments.items():
+            if name in ("", each) and (own := _within(pause, scope, known)):
+                others = {one.id for one in (*known.pauses, *catalog.unstored_pauses(each))} - {own.id}
+                found[each] = ""
+                if not known.halted and len(others) < MAX_IN_FORCE:
+                    its = msgspec.structs.replace(asked, pause=(each, own))
+                    found[each] = halts.ask_pause(its)
+                    if pass_on:
+                        begin(pass_on(found[each], its))
+        begin(disk.save())
+        return found
+
+    async def take(by: Credential, name: str, body: PauseRequest) -> Paused | PartialPause:
+        """For the experiment of that name, or with none for all."""
+        check_patterns(body.clusters)
+        catalog.check_restored()
+        asked = halts.asked_now(by.id)
+        pause = Pause(
+            id=blake3(f"{by.id} {body.request}".encode()).hexdigest(_ID_BYTES),
+            from_us=asked.asked_us,
+            clusters=body.clusters,
+            by=by.id,
+            by_name=by.name,
+            reason=changes.halt_reason(body.reason),
+            ends_us=body.for_us and asked.asked_us + body.for_us,
+        )
+        found, last_read = ask(name, pause, by.scope, asked), halts.last_read
+        try:
+            async with answering_in_time():
+                await catalog.read()
+                if halts.last_read != last_read:  # An experiment may be newer than that read.
+                    found |= ask(name, pause, by.scope, asked)
+                for stop in found.values():
+                    if stop in halts.uncommitted:
+                        await halts.commit(stop)
+        except UnavailableError as error:
+            if not found:
+                raise
+            text = f"It holds on this server, which commits it when it can. {error}"
+            return PartialPause(text, pause.id, sorted(found), await disk.save())
+        seen, now_us = catalog.within(by.scope, shared=True), catalog.known_now().middle_us
+        histories = [seen.history(name)] if name and not body.clusters else list(map(seen.history, found))
+        if name and not histories:
+            raise InputError(f"{seen.history(name).name} is not running on {listed(body.clusters)}.")
+        if full := [one.name for one in histories if one.paused(now_us) and not found.get(one.name)]:
+            raise InputError(
+                f"{listed(full)} has {MAX_IN_FORCE} pauses in force, the limit. Halt it instead."
+            )
+        costs = {
+            history.name: cost_of(history, own, own.ends_us or now_us + 1)
+            for history in histories
+            for own in history.paused(now_us)
+            if own.id == pause.id
+        }
+        return Paused(pause.id, [Summary.of(each, now_us) for each in histories], costs)
+
+    @stops_treatment
+    async def pause(request: web.Request, body: PauseRequest) -> Paused | PartialPause:
+        """Put its nodes on control for now. With no quorum that holds on this server, which answers 503."""
+        rules.check_name("name", request.match_info["name"])
+        return await take(caller(request), request.match_info["name"], body)
+
+    @stops_treatment
+    async def pause_all(request: web.Request, body: PauseRequest) -> Paused | PartialPause:
+        """Pause every experiment, on those clusters or on all that the token covers."""
+        return await take(caller(request), "", body)
+
+    @stops_treatment
+    async def alertmanager(request: web.Request, body: Notification, query: _Choice) -> Paused | PartialPause:
+        """Pause for a webhook of Alertmanager, once for each alert that begins to fire. It never resumes."""
+        if not 0 < (for_us := parse_duration_us(query.duration) if query.duration else 1) <= LONGEST_US:
+            raise InputError("`duration` must be more than 0, and at most a year.")
+        if not (firing := [each for each in body.alerts if each.status == "firing"]):
+            return Paused("", [])
+        alert = max(firing, key=lambda each: (each.starts_at, sorted(each.labels.items())))
+        occasion = msgspec.json.encode((alert.labels, alert.starts_at, query), order="sorted")
+        names = listed(sorted({each.labels.get("alertname", "an alert") for each in firing}))
+        asked = PauseRequest(
+            reason=f"Alertmanager: {names}. {alert.annotations.get('summary', '')}".strip(" ."),
+            clusters=tuple(query.cluster),
+            for_us=for_us if query.duration else None,
+            request=blake3(occasion).hexdigest(),
+        )
+        return await take(caller(request), query.experiment, asked)
+
+    async def lift(name: str, by: Credential, request: str) -> Resumed:
+        for stop in [key for key, one in halts.uncommitted.items() if one.pause and one.pause[0] == name]:
+            if stop in halts.uncommitted:
+                await halts.commit(stop)
+        history = await catalog.resume(name, by.id, request)
+        lifted = [each for each in history.pauses if each.lifted_in == request]
+        summaries = [Summary.of(history, catalog.known_now().middle_us)] if lifted else []
+        return Resumed(summaries, list(_notes(history, lifted)))
+
+    async def resume(request: web.Request, body: ResumeRequest) -> Resumed:
+        """Lift its pauses, or the stop that a restore made. A halt and the harm watch's suspensions stay."""
+        return await lift(request.match_info["name"], caller(request), body.request)
+
+    @open_to_teams
+    async def resume_all(request: web.Request, body: ResumeRequest) -> Resumed:
+        """Resume every experiment that is paused."""
+        now_us, found = catalog.known_now().middle_us, Resumed([], [], [])
+        for name, history in list(catalog.within(caller(request).scope).histories.items()):
+            is_retry = any(each.lifted_in == body.request for each in history.pauses)
+            is_paused = history.paused(now_us) or history.can_resume or catalog.unstored_pauses(name)
+            if is_retry or (is_paused and now_us < history.experiment.end_us):
+                try:
+                    one = await lift(name, caller(request), body.request)
+                except InputError as error:
+                    one = Resumed([], refused=[str(error)])
+                found = Resumed(
+                    found.experiments + one.experiments, found.notes + one.notes, found.refused + one.refused
+                )
+        return found
+
+    return [
+        post("/v1/pause", pause_all, _ANSWERS),
+        post("/v1/resume", resume_all),
+        post("/v1/alertmanager", alertmanager, _ANSWERS),
+        post("/v1/experiments/{name}/pause", pause, _ANSWERS),
+        post("/v1/experiments/{name}/resume", resume),
+    ]
+
+
+def _within(pause: Pause, scope: Scope, known: KnownExperiment) -> Pause | None:
+    """As far as the token reaches. None if that leaves none of the experiment's clusters."""
+    if not (covered := [each for each in known.clusters if pause.covers(each) and scope.covers(each)]):
+        return None
+    if scope.is_whole or (pause.clusters and scope.covers_all(pause.clusters)):
+        return pause
+    return msgspec.structs.replace(
+        pause, clusters=tuple(sorted(covered)) if pause.clusters else scope.patterns
+    )
+
+
+def _notes(history: History, lifted: list[Pause]) -> Iterator[str]:
+    for one in lifted:
+        if not one.is_restore:
+            if cost := cost_of(history, one, one.until_us or 0):
+                yield f"{history.name} was paused {one.who_and_why}. {cost}"
+        elif not history.webhook:
+            yield f"Backups hold no webhook. If {history.name} had one, `switchback edit FILE` puts it back."
