@@ -21,3 +21,27 @@ The same 12 failures are now 12 deaths, and the verdict is withheld, whether the
 
 The cost is that a healthy job which calls `Close` and not `Finish` counts as a death. That can withhold or halt a sound change, and cannot ship a harmful one.
 A process that fails more than five seconds after its close, or after SIGTERM with no panic, is still no death.
+
+## Reading the real status
+
+That rule guessed in both directions, so the first option was built after all, with the rule as its fallback.
+
+The relay takes a pidfd from each client's socket (`SO_PEERPIDFD`). A closed node keeps its file until the process ends, with a word that says that it holds up no halt.
+The relay then waits up to 3 s for the parent to reap the process, holds its watermark meanwhile, and reads the status (`PIDFD_INFO_EXIT`). The five seconds are gone.
+
+Of 15 endings in the contract, these are misjudged:
+
+| Client | With the status | Without |
+|---|---|---|
+| Go | 0 | 5 of the 14 tried: two failures are missed, and three healthy ends without `Finish` are deaths |
+| Java | 0 | 4 of 14: the same two, and two healthy ends |
+
+The two that are missed are a failure after SIGTERM, and one after `Finish`. A failure long after `Close` is now a death either way.
+
+| Also considered | Why not |
+|---|---|
+| `/proc/PID/stat` of the zombie, for older kernels | The parent usually reaps it first, and another user reads 0 there. |
+| A helper process that watches the app | In a container it is killed with the app. |
+| Judging a process that never closed by its status too | It has not written its count of open requests, so those would pass for hung. It stays a death on every kernel. |
+
+The kernel refuses a process of another PID namespace, so a sidecar needs `shareProcessNamespace`.

@@ -25,7 +25,7 @@ was a death only if it had been born on treatment. Its stream now tells of none 
 A child that `on_flip` itself forks cannot follow, since its callback would fork another. It is taken to have the settings of that call. So if that was for treatment, it keeps the pipe
 until it ends, closes the node or uses it. A pool that is replaced at each flip holds up no halt. One that is only resized does, unless its workers close the node.
 
-**Still open:** nobody speaks for such a child, or for a frozen one, once its parent has ended. A frozen one serves nothing, and follows as soon as it wakes. Two designs were ruled out:
+**Fixed [later](../clients-contract.md#children-of-a-parent-that-has-ended):** nobody spoke for such a child, or for a frozen one, once its parent had ended. A frozen one serves nothing, and follows as soon as it wakes. Two designs were ruled out:
 
 | Design | Why not |
 |---|---|
@@ -39,4 +39,4 @@ each such deploy until an operator marked the node, and the change was not kept.
 
 ## Test
 
-`test_a_parent_gives_no_receipt_while_an_idle_child_may_hold_treatment`. `test_a_parent_owes_control_only_while_a_child_that_on_flip_forked_may_serve_treatment`. `test_somebody_owes_control_for_every_child_on_treatment` is expected to fail.
+`test_a_parent_gives_no_receipt_while_an_idle_child_may_hold_treatment`. `test_a_parent_owes_control_only_while_a_child_that_on_flip_forked_may_serve_treatment`. `test_somebody_owes_control_for_every_child_on_treatment`.

@@ -1,0 +1,33 @@
+# One contract for every client
+
+Each client had tests of its own, and the same faults came back in each: a failed request was no error, and a crash was no death. Now `tests/contracts/clients` has three rules,
+and runs them against Python, relayed Python, Go, Java and the agent's port. A real caller is the judge of each request, and the real exit status of each end.
+[The endings](endings-in-go-and-java.md) have an entry of their own.
+
+## Requests
+
+| Case | Chosen | Not chosen |
+|---|---|---|
+| Shedding load | 408 and 429 are errors, since the server gave up on a sound request. | All of 4xx. A 404 is a sound answer, and its noise would hide real errors. |
+| A hijacked connection in Go | It is an error unless it asked for another protocol, or had its whole answer. `h2c` does not count, since Java's HTTP client offers it with every request. | Wrapping the connection to read the answer. Handlers cast it to `*net.TCPConn`, and would panic. |
+| Servlets | A filter in a jar of its own, which wraps the request and the response. It is tried in Tomcat 10.1, through a stream, a writer, a pool and a dispatch. | The recipe in the manual, which could not count a body. The plain `startAsync()` hands out the unwrapped response, so the filter overrides it. |
+| Beneath another ASGI layer | `abandoned` is not a number on every row, and a hang-up that shows is an error. | Leaving it out, which looks like an app with no middleware, so no verdict could say so. Recording only the 1s, whose mean is 100%. |
+| A WSGI client that gives up | One `poll` of the server's socket as the answer begins, if that took over 50 ms. | Calling it unknown, which would take the verdict from every WSGI run that lists `abandoned`. |
+
+Java's servers show no socket, and neither does Granian under WSGI. There a client that leaves before a short answer is unseen, though its request's whole latency counts.
+
+## Children of a parent that has ended
+
+[An earlier try](bugs/idle-child-keeps-treatment.md) was dropped for its cost, and is now kept: an exiting parent waits 2 s, and then leaves its children's duty on record.
+An app whose `on_flip` forks lasting workers needs a `mark` after a deploy on treatment. That beats a `halt` that exits with 0 over treatment.
+
+A relay can see the truth, so it needs no `mark`. Such children inherit a `flock` of the parent's file, and the relay owes control until that is free. That also covers a parent that is killed.
+Without a relay they lock a file in its spool. The adopter of a killed parent waits 2 s for that, and then reports the duty as the parent would have.
+It could keep the stream open instead, but every block would then wait for workers that may never end.
+
+A child whose `on_flip` waits for its parent's event loop stays a limit. [Running it on another loop](bugs/children-forked-on-treatment.md) corrupted the parent's connections, and `halt` names it truly.
+
+## A page that the disk refuses
+
+The guard of a relay's files now covers every map of a spool. The page turns into private zeros, its checksum fails, and its rows are declared dropped. The handler also deletes the file,
+or else an adopter would take its older rows for all. A child whose slots fail starts a stream of its own. It was tried by truncation, and not on a full Btrfs disk.
