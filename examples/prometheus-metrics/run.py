@@ -113,6 +113,7 @@ class Fleet(contextlib.ExitStack):
         oldest, *self.serving[cluster] = *self.serving[cluster], new
         await asyncio.sleep(0.1)
         self.listed.pop(oldest)[1].terminate()
+        self._list_pods()
         self.replaced += 1
 
     async def send_traffic(self, session: aiohttp.ClientSession, until_s: float) -> None:

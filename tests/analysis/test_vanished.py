@@ -10,10 +10,9 @@ from switchback.wire.series import Vanishing
 from tests.analysis.test_results import SEALS, answer
 
 
-def judged(kept, in_washout=lambda _: 0):
+def judged(count):
     def central(seal):
-        count = int(kept(seal))
-        return replace(seal, format=5, central=1, vanished=Vanished(count + in_washout(seal), count, ()))
+        return replace(seal, format=5, central=1, vanished=Vanished(int(count(seal)), ()))
 
     return answer(map(central, SEALS))
 
@@ -26,7 +25,9 @@ def test_ordinary_churn_withholds_nothing_and_results_say_what_the_arms_rest_on(
 
 
 def test_a_flip_may_replace_pods():
-    assert judged(lambda _: 0, lambda seal: 9 * seal.plan.arm).verdict == "better"
+    arms = {(seal.cluster, seal.plan.block): seal.plan.arm for seal in SEALS}
+    found = judged(lambda seal: 9 * (seal.plan.arm != arms.get((seal.cluster, seal.plan.block - 1), 0)))
+    assert found.verdict == "better"
 
 
 @pytest.mark.parametrize(("arm", "name"), [(0, "control"), (1, "treatment")])
@@ -43,16 +44,17 @@ def test_one_cluster_s_are_not_drowned_by_the_churn_of_others():
 
 
 @pytest.mark.parametrize("crashes", [False, True])
-def test_churn_cannot_drown_a_crash_at_the_same_time_into_each_treatment_block(crashes):
+@pytest.mark.parametrize("in_washout", [False, True])
+def test_churn_cannot_drown_a_crash_at_the_same_time_into_each_treatment_block(crashes, in_washout):
     random = np.random.default_rng(0)
 
     def central(seal):
         edges_us = seal.plan.edges_us()
-        from_us, to_us = edges_us[KEPT.start], edges_us[KEPT.stop]
+        from_us, to_us = edges_us[0 if in_washout else KEPT.start], edges_us[KEPT.stop]
         times_us = random.integers(from_us, to_us, random.poisson(random.exponential(4))).tolist()
         times_us += [from_us + 10**6] * (crashes and seal.plan.arm and seal.cluster == "cache-02")
         listed = tuple(Vanishing(at_us, "up", 1) for at_us in sorted(times_us))
-        return replace(seal, format=7, central=1, vanished=Vanished(len(listed), len(listed), listed))
+        return replace(seal, format=7, central=1, vanished=Vanished(len(listed), listed))
 
     found = answer(map(central, SEALS))
     assert found.verdict == ("withheld" if crashes else "better")

@@ -19,5 +19,5 @@ def test_the_list_may_be_cut_short_but_never_the_count():
         driver.at(130).send("a", 125 * (told is not later), cache=CacheReport(source=report))
     ledger = Ledger.restore(driver.ledger.checkpoint())
     first, second = (ledger.seal("e", block) for block in (0, 1))
-    assert first.vanished == Vanished(len(later) + 1, len(later), (early, *later[:-1]))
+    assert first.vanished == Vanished(len(later) + 1, (early, *later[:-1]))
     assert (first.central, second.central, second.vanished) == (1, 1, None)

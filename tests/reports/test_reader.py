@@ -376,7 +376,7 @@ def test_the_format_is_raised_when_a_summary_comes_to_hold_something_else():
             causes=(Explained("t", 0, 700 * S, "converging"),),
             units=(("x", "ms"),),
             own_suspensions=1,
-            vanished=Vanished(5, 4, ()),
+            vanished=Vanished(5, ()),
             central=1,
         )
         for each in seal, of_a_relay:

@@ -62,6 +62,7 @@ from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.ledger.totals import add_minutes
 from switchback.schedule.plan import BlockPlan
+from switchback.spans import union
 from switchback.wire.batch import Batch, OwnSuspension, checksum_of, decode_batch
 from switchback.wire.frames import decode
 from switchback.wire.vouch import Vouch
@@ -244,7 +245,9 @@ class Ledger:
     def doubts(self, plan: BlockPlan) -> tuple[Doubt, ...]:
         """The spans of an open block in which a target or a callback was not confirmed on its arm."""
         state = self.state
-        return state.targets.doubts(plan, state.callbacks.unconfirmed(plan), guard_reaches=state.format < 7)
+        of_apps = state.measured_apps.unconfirmed(plan, state.roster.streams, is_split=state.is_split)
+        spans = state.callbacks.unconfirmed(plan)
+        return state.targets.doubts(plan, union(spans, of_apps), guard_reaches=state.format < 7)
 
     def is_open(self, plan: BlockPlan) -> bool:
         return any(tally.plan == plan for tally in self.state.tallies)
@@ -381,6 +384,9 @@ class Ledger:
             return
         calls.name_if_forgotten(state, batch, runs, shift_us)
         calls.note(state, report, batch.stream, is_excluded=record.may_repeat)
+        if serving := report.serving:
+            serving = msgspec.structs.replace(serving, vouches=_trusted(serving.vouches, record))
+            state.measured_apps.take(batch.stream, serving, state.open_plans())
         if own := report.driver:
             if shift_us and state.format > 5:
                 own = msgspec.structs.replace(own, from_us=own.from_us + shift_us, to_us=own.to_us + shift_us)
@@ -422,6 +428,8 @@ class Ledger:
             return
         mark.closed, stream.ended_us = False, None
         self._welcome(join)
+        if join.stream in state.measured_apps.silent:
+            state.measured_apps.retire(join.stream, state.open_plans(), state.at_us)
         if join.must_vouch:
             state.callbacks.expect(join.stream, join.node, join.born_us)
         self.greeted[join.stream] = self.greeted.get(join.stream, 0) + 1
@@ -460,6 +468,7 @@ class Ledger:
     def _mark(self, mark: Mark) -> None:
         state = self.state
         if (stream := state.roster.streams.get(mark.stream)) is None:
+            state.measured_apps.retire(mark.stream, state.open_plans(), state.at_us)
             return state.callbacks.retire(mark.stream, state.open_plans(), state.at_us)
         stream.marked = True
         if mark.gone:
@@ -470,6 +479,9 @@ class Ledger:
             stream.ended_us = state.at_us
             if mark.by in (None, RESTORE):
                 state.callbacks.note_silent(mark.stream, may_serve=mark.by is None and state.format > 5)
+            if mark.by is None:
+                apps = state.measured_apps
+                apps.note_silent(mark.stream, state.roster.streams, state.open_plans(), state.at_us)
             self._release(mark.stream)
             if mark.by not in (None, RESTORE):
                 state.callbacks.retire(stream.node, state.open_plans(), state.at_us)
@@ -482,6 +494,7 @@ class Ledger:
         state = self.state
         for key in state.roster.closed_in_order():
             stream = state.roster.streams.pop(key)
+            state.measured_apps.unlist(key, stream, state.open_plans())
             for tally in state.tallies:
                 tally.unlisted += stream.lived_in(tally.plan)
                 deaths.note_coverage(tally, {key: stream})

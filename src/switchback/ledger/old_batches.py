@@ -12,13 +12,14 @@ from msgspec.structs import replace
 from switchback.ledger.seal import Format
 from switchback.wire.batch import Batch, Death, Dropped
 from switchback.wire.series import SourceReport, SourceState
-from switchback.wire.vouch import CacheAnswer, CacheState
+from switchback.wire.vouch import CacheAnswer, CacheReport, CacheState
 
 _FIRST_READ_IN: dict[type[Struct], dict[str, Format]] = {
     Batch: {"suspensions": 7, "clients": 7},
     Death: {"is_inherited": 7},
     Dropped: {"node": 7},
     CacheAnswer: {"converges_us": 7, "warning": 7},
+    CacheReport: {"serving": 7},
     CacheState: {"returned_as": 6, "overwritten": 7, "rollback_us": 7},
     SourceReport: {"vanished": 7},
     SourceState: {"lacks": 6, "central": 7},
@@ -33,7 +34,7 @@ def as_read_in(format: Format, batch: Batch) -> Batch:
         later = (name for name, first in _FIRST_READ_IN[type(part)].items() if format < first)
         return replace(part, **{name: _DEFAULTS[type(part)][name] for name in later})
 
-    if report := batch.cache:
+    if report := batch.cache and known(batch.cache):
         if state := report.state:
             report = replace(report, state=replace(known(state), answer=state.answer and known(state.answer)))
         if source := report.source:

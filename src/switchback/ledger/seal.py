@@ -137,18 +137,16 @@ class Clients(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Vanished(msgspec.Struct, frozen=True, array_like=True):
-    """The times that a process lost series in a central store, with their last sample in the block."""
+    """The processes that left a central store, with their last sample in the block."""
 
     count: int
-    kept: int
-    """Of those, in the kept window."""
     listed: tuple[Vanishing, ...]
     """The earliest of them."""
 
     def plus(self, other: "Vanished | None") -> "Vanished":
-        other = other or Vanished(0, 0, ())
+        other = other or Vanished(0, ())
         listed = sorted(self.listed + other.listed)[:MAX_LISTED_VANISHINGS]
-        return Vanished(self.count + other.count, self.kept + other.kept, tuple(listed))
+        return Vanished(self.count + other.count, tuple(listed))
 
 
 class Requests(msgspec.Struct, frozen=True, array_like=True):

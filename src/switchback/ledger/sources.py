@@ -228,8 +228,7 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
 def _note_vanished(tally: Tally, told: Iterable[Vanishing]) -> None:
     plan = tally.plan
     if its := tuple(each for each in told if plan.start_us <= each.last_us < plan.end_us):
-        kept = sum(each.last_us >= plan.start_us + plan.washout_us for each in its)
-        tally.vanished = Vanished(len(its), kept, its).plus(tally.vanished)
+        tally.vanished = Vanished(len(its), its).plus(tally.vanished)
 
 
 def _leave_open(state: State, stream_id: str, agent: str) -> None:

@@ -5,6 +5,7 @@ import msgspec
 from switchback.ledger.callbacks import Callbacks
 from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.late import SealedTime
+from switchback.ledger.measured_apps import MeasuredApps
 from switchback.ledger.merge import SealPart
 from switchback.ledger.ports import Ports
 from switchback.ledger.roster import Roster
@@ -66,6 +67,7 @@ class State(msgspec.Struct, array_like=True):
     ports: Ports = msgspec.field(default_factory=Ports)
     lost_blocks: dict[str, Spans] = {}
     """By experiment."""
+    measured_apps: MeasuredApps = msgspec.field(default_factory=MeasuredApps)
 
     @property
     def is_split(self) -> bool:
@@ -82,6 +84,11 @@ class State(msgspec.Struct, array_like=True):
     def forget_block(self, plan: BlockPlan) -> None:
         self.targets.forget(plan)
         self.callbacks.forget(plan)
+        self.measured_apps.forget(plan)
+
+    def can_retire(self, name: str) -> bool:
+        """Whether an operator can answer for a node of this name, which has left the roster."""
+        return self.callbacks.can_retire(name) or self.measured_apps.can_retire(name)
 
     def unsealed(self) -> list[BlockPlan]:
         return [each.plan for some in (self.parts, self.tallies) for each in some]

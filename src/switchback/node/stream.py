@@ -7,7 +7,7 @@ one event loop.
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 
 import msgspec
@@ -25,11 +25,12 @@ from switchback.node.parent import Children, SlotWriters
 from switchback.node.parent_watch import ParentWatch
 from switchback.node.pending_children import CHILDREN_WAIT_S, PendingChildren, Tie, untie
 from switchback.node.request import RequestSource, StampSet
+from switchback.node.serving import START_US, ServingReports
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.page import Note, Table
 from switchback.node.spool.recorder import CUT_BYTES, Recorder
 from switchback.node.spool.spool import Spool
-from switchback.node.stamper import GrantState, decide
+from switchback.node.stamper import FOREVER_US, GrantState, decide
 from switchback.node.warnings import Warnings
 from switchback.wire.batch import Death, Dropped
 from switchback.wire.messages import Grant
@@ -91,6 +92,7 @@ class Stream(GrantHolder):
         self._call_soon = call_soon
         self._pin = StampSet((), {}, self.recorder, source._clock, source)
         self._asks = Asks()
+        self._serving = ServingReports(spool.origin.born_us)
         self._pacer = Pacer(self.link, clock, self._tick)
         self.is_unused = False
         """It began only to flip a child that was born on treatment. Its death would follow the schedule."""
@@ -141,6 +143,7 @@ class Stream(GrantHolder):
             children = Children(self.spool, self._clock, lambda hurry: self.cut(hurry=hurry))
             children.post(self.grant_state)
             self.children = children
+            self._serving.vouching.lag_us = REREAD_US
             if self._flip_reports:
                 self._flip_reports.vouching.lag_us = REREAD_US
             self._call_soon(children.beat)
@@ -213,6 +216,7 @@ class Stream(GrantHolder):
         super()._learn(grant_state)
         if self._flip_reports:  # A vouch must end before any request gets another arm.
             self._flip_reports.review(grant_state, self._clock.monotonic_us())
+        self._review_serving()
         self.repin = partial(self._repin, grant_state)
         self._source._follow(self.repin)
         if self.children and not self._closing:  # They must leave, and not run control under its stream.
@@ -222,6 +226,16 @@ class Stream(GrantHolder):
             self.flipper.poke()
         if self._flip_reports and grant_state.fix and self._flip_reports.has_news:
             self._call_soon(self._report_flips)
+
+    def _review_serving(self) -> None:
+        start_us = 0 if self.flipper and self.flipper.failure else self.spool.origin.born_us + START_US
+        self._serving.review(
+            self.grant_state, self._clock.monotonic_us(), FOREVER_US if self._closing else start_us
+        )
+
+    def _applied_here(self) -> Container[str] | None:
+        """None if a callback applies every experiment."""
+        return None if self.flipper else self._asks.names
 
     def _on_children_gone(self) -> None:
         self._changed.set()
@@ -271,6 +285,10 @@ class Stream(GrantHolder):
         if self.children and self.children.has_unwatched and (fix := self.grant_state.fix):
             low_us = fix.at(now_us).low_us
             report = msgspec.structs.replace(report or CacheReport(), unwatched_us=(low_us, low_us + 1))
+        if self._serving.is_needed:
+            self._review_serving()
+            serving = self._serving.report(self._applied_here(), last=last)
+            report = msgspec.structs.replace(report or CacheReport(), serving=serving)
         return report
 
     def _tick(self) -> None:

@@ -78,6 +78,11 @@ class Clients(SlotWriters):
         return any(hello.applies for hello in (*refused, *unheard)) or self.has_treated_children
 
     @property
+    def has_unserved(self) -> bool:
+        """Some process that may be serving has no table, and so runs control."""
+        return bool(self._turned_away or self._refused)
+
+    @property
     def has_treated_children(self) -> bool:
         clients = (each for each in self.all.values() if each.hello.applies)
         return bool(self._orphans) or any(each.has_treated_children for each in clients)

@@ -9,6 +9,7 @@ It gives a halt's receipt once no client can begin a request on that treatment, 
 """
 
 import asyncio
+from collections.abc import Container
 
 from msgspec.structs import replace
 
@@ -16,14 +17,17 @@ from switchback.node.flip_reports import FlipReports
 from switchback.node.link.config import LinkConfig
 from switchback.node.relayed import protocol
 from switchback.node.request import RequestSource
+from switchback.node.serving import measured_in
 from switchback.node.spool.spool import Spool
 from switchback.node.stream import Stream
+from switchback.relay import serving
 from switchback.relay.callbacks import Callbacks
 from switchback.relay.client import Client
 from switchback.relay.clients import Clients
 from switchback.relay.clock import MachineClock
 
 POLL_WAIT_S = 0.05
+REVIEW_EVERY_S = 0.2
 
 
 class RelayStream(Stream):
@@ -37,8 +41,23 @@ class RelayStream(Stream):
     def start(self) -> None:
         if any(client.hello.applies for client in self.clients.live):
             self._report_callbacks()
+        self._keep_reviewing()
         super().start()
         self.clients.beat()
+
+    def _keep_reviewing(self) -> None:
+        if not self.clients.is_stopped:
+            self._review_serving()
+            self._loop.call_later(REVIEW_EVERY_S, self._keep_reviewing)
+
+    def _review_serving(self) -> None:
+        if self.children:
+            serving.review(self._serving, self.clients, self.grant_state, self._clock.monotonic_us())
+
+    def _applied_here(self) -> Container[str] | None:
+        names = (grant.name for grant in measured_in(self.grant_state))
+        has_callback = any(client.hello.applies for client in self.clients.live)
+        return None if has_callback else set(filter(self.clients.was_asked, names))
 
     def serve(self, client: Client) -> None:
         """Call it when a client has connected."""

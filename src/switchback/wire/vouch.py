@@ -158,6 +158,16 @@ class DriverReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """From a cache with no name. If that does not stand alone, it sends tokens."""
 
 
+class Serving(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """From an app, while series measure an experiment of its cluster. See `ledger.measured_apps`."""
+
+    applies: Annotated[tuple[tuple[Label, Names], ...], Meta(max_length=MAX_GROUPS)]
+    """Those of such experiments that it applies, each with the names of its settings."""
+    vouches: Annotated[tuple[Vouch, ...], Meta(max_length=MAX_GROUPS)]
+    idle: Annotated[tuple[tuple[Instant, Instant], ...], Meta(max_length=MAX_GROUPS)]
+    """Half-open spans in which it had no process to answer for."""
+
+
 class CallId(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What names a record call, however its client wrote it."""
 
@@ -195,3 +205,4 @@ class CacheReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A half-open span in which the stream had a client whose death it would not report."""
     rows_asked: Names | None = None
     """If the batch's rows are of a client that has asked for fewer experiments than `node` says: its own."""
+    serving: Serving | None = None

@@ -92,12 +92,12 @@ def test_a_process_that_has_left_holds_no_block_up(read, stored, reports, shows)
 
 
 @anywhere
-@pytest.mark.parametrize("is_replaced", [True, False])
-def test_a_process_that_leaves_while_it_is_down_has_died_if_it_is_replaced(read, at_s, is_replaced):
+@pytest.mark.parametrize("later_s", [20, -22, None], ids=["evicted", "deployed", "scaled in"])
+def test_a_process_that_leaves_while_it_is_down_has_died_if_it_is_then_replaced(read, at_s, later_s):
     at_s = min(at_s, 550)
     leaving = Process("p", to_s=at_s + 27, outages=((at_s, 9000),))
-    story = fleet(leaving, *[Process("q", from_s=at_s + 20)] * is_replaced)
-    assert deaths_in(story, read(story)["a"]) == [1] * is_replaced
+    story = fleet(leaving, *([Process("q", from_s=at_s + later_s)] if later_s else []))
+    assert deaths_in(story, read(story)["a"]) == [1] * (later_s == 20)
 
 
 @pytest.mark.parametrize("is_replaced", [True, False])

@@ -5,7 +5,7 @@ Each process has a meter of its own, and the cluster has one stream.
 1. The user gives one bound: the store has a series' next sample within `wait_us` of its last. Samples are
    counted as they come, and the watermark stays that far behind the newest, for processes that are new.
 2. It also waits for each process that has a series to read, until `routes` shows that it has ended.
-3. A process that ended while it was down, and is replaced, has died: see `replacements`.
+3. A process that ended while it was down, and is then replaced, has died: see `replacements`.
 4. Any other end is a vanishing, since a deploy and an eviction leave the same samples. In a washout that
    needs a replacement too, because a flip may itself scale a fleet in.
 """
@@ -215,8 +215,12 @@ class ClusterMeter:
             death = Death(process.name, last_us, max(last_us, process.scrapes.read_us))
             if is_kept := not all(now.stamps.period_at(last_us)[1]):
                 settled.vanished.append(vanishing)
-            if_replaced = death if process.is_down else None if is_kept else vanishing
-            self._replacements.note_end(address_of(target)[0], last_us, if_replaced)
+            self._replacements.note_end(
+                address_of(target)[0],
+                last_us,
+                None if is_kept else vanishing,
+                death if process.is_down else None,
+            )
         process.end(until_us, now)
 
     def _settled(self, to_us: int, now: Round, settled: Settled) -> Settled:

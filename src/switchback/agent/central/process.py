@@ -1,7 +1,7 @@
 """One process in a store. Its pages go through `series.meter`, as they would if the agent had scraped them.
 
-This adds what a scraper sees for itself. A process whose `up` is 0 has died if it answers again, or is still
-down after `wait_us`. If it leaves sooner, the cluster decides whether it was scaled in. No I/O, and no clock.
+This adds what a scraper sees for itself. A process whose `up` is 0 has died if it answers again, or stays
+down. If it leaves sooner, the cluster decides whether it was scaled in. No I/O, and no clock.
 """
 
 import math
@@ -18,8 +18,12 @@ from switchback.agent.series.points import Page, Reading, Series
 from switchback.agent.series.row_maker import Part, Settled
 from switchback.agent.series.rules import Rules, Use
 from switchback.agent.series.stamps import Stamps
+from switchback.clock import SECOND_US
 from switchback.spans import Span, union
 from switchback.wire.batch import Death
+
+_LEAVING_US = 35 * SECOND_US
+"""Kubernetes lists a pod that has stopped listening until its grace is over, which is 30 s by default."""
 
 
 @dataclass
@@ -106,7 +110,7 @@ class Process:
         self.is_down = True
         if self.meter:
             self.meter.note_refusal(span[1])
-            if span[1] - self.answered_us <= self._wait_us:
+            if span[1] - self.answered_us <= max(self._wait_us, _LEAVING_US):
                 return
             self._close(now)
             span = self.answered_us, span[1]

@@ -1,6 +1,7 @@
 """Which of the processes that left a store were replaced, by the rule of `series.turnover`. No I/O.
 
 A store shows an end later than an arrival, so both wait for the watermark, and are then taken in order.
+A deploy starts the new process first, and nothing does so before a crash or an eviction.
 """
 
 from collections import defaultdict
@@ -18,7 +19,8 @@ class _Change(NamedTuple):
     job: str
     at_us: int
     arrives: bool
-    if_replaced: Death | Vanishing | None = None
+    vanishing: Vanishing | None = None
+    death: Death | None = None
 
 
 class Replacements:
@@ -30,19 +32,20 @@ class Replacements:
     def note_arrival(self, job: str, at_us: int) -> None:
         self._waiting.append(_Change(job, at_us, True))
 
-    def note_end(self, job: str, at_us: int, if_replaced: Death | Vanishing | None) -> None:
-        self._waiting.append(_Change(job, at_us, False, if_replaced))
+    def note_end(self, job: str, at_us: int, vanishing: Vanishing | None, death: Death | None) -> None:
+        """The vanishing stands if it is replaced. The death does instead, if the replacement comes later."""
+        self._waiting.append(_Change(job, at_us, False, vanishing, death))
 
     def settle(self, to_us: int, stamps: Stamps) -> Iterator[Death | Vanishing]:
         """A process and its replacement are in one block, so that block is still open."""
         due = sorted((each for each in self._waiting if each.at_us < to_us), key=attrgetter("at_us"))
         self._waiting = [each for each in self._waiting if each.at_us >= to_us]
         for change in due:
-            job, at_us, arrives, _ = change
+            job, at_us, arrives, *_ = change
             self._unreplaced += [] if arrives else [change]
             paired_us = self._turnovers[job].pair(at_us, stamps.blocks_at(at_us), arrives=arrives)
             ended = job, paired_us if arrives else at_us
             if paired_us and (gone := next((each for each in self._unreplaced if each[:2] == ended), None)):
                 self._unreplaced.remove(gone)
-                yield from filter(None, [gone.if_replaced])
+                yield from filter(None, [gone.death if arrives and gone.death else gone.vanishing])
         self._unreplaced = [each for each in self._unreplaced if each.at_us >= to_us - REPLACED_WITHIN_US]

@@ -50,7 +50,7 @@ class Absences(NamedTuple):
     """Of those, the ones that probably did."""
     fell_silent_moments: Floats
     vanished: Floats
-    """The times in the kept window that a process lost series in a central store."""
+    """The processes that left a central store."""
     vanished_moments: Floats
     central: Floats
     """Those that read such a store."""
@@ -139,8 +139,8 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
         near_end,
         at_end,
         moments(last_alive_us),
-        seal.vanished.kept if seal.vanished else 0,
-        moments(each.last_us for each in vanishings if kept_from_us <= each.last_us < kept_to_us),
+        seal.vanished.count if seal.vanished else 0,
+        moments(each.last_us for each in vanishings),
         seal.central,
     )
 

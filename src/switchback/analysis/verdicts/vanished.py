@@ -1,7 +1,7 @@
 """What a verdict must say, and when it must be withheld, if it was measured from a central store.
 
-A store cannot tell a crash from a deploy. So churn is harmless unless the coin seems to decide it. Only kept
-windows count, since a flip may itself replace pods.
+A store cannot tell an eviction from a deploy. So churn is harmless unless the coin seems to decide it. A flip
+that replaces pods does so in both directions. The agent leaves out those that a washout only scales in.
 """
 
 import numpy as np
@@ -22,7 +22,8 @@ _READ_BACK = (
 )
 _SCHEDULED = (
     "Measurements from a central store have no request's stamp. Their arms rest on what agents read back, "
-    "and on the schedule alone for any setting that an app applies itself."
+    "and on every app's having vouched for the settings that it applies. Nothing vouches for a process that "
+    "has no client, or asks through an agent's port."
 )
 
 
@@ -69,6 +70,4 @@ def _timed(table: Table, bunches: list[Floats], arm: Arm) -> str:
 
 def _counts(table: Table, vanished: Floats) -> str:
     control, treatment = (int(vanished[table.schedule.arms == arm].sum()) for arm in Arm)
-    return (
-        f"After a washout, series vanished {treatment:,} times under treatment and {control:,} under control."
-    )
+    return f"Series vanished {treatment:,} times under treatment and {control:,} under control."

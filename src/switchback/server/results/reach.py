@@ -129,7 +129,7 @@ def reach_of(
     waiting = partial(_waiting_receipts, shard)
     unconfirmed, troubles = (
         list(_unconfirmed(state, shard.senders.by_stream, waiting)),
-        [*_callback_troubles(state, shard.senders.by_stream), *_overwritten(state)],
+        [*_callback_troubles(state, shard.senders.by_stream), *_overwritten(state), *_unvouching(state)],
     )
     stops = {stop_name(each): each for each in halts}
     stops |= {stop_name(history, pause): history for history, pause in pauses if pause.covers(state.cluster)}
@@ -304,6 +304,27 @@ def _overwritten(state: State) -> Iterator[str]:
     for name, target in state.targets.known.items():
         if target.state and target.state.overwritten and not running.isdisjoint(target.state.driven):
             yield f"{name}, in the cluster {state.cluster}, was overwritten. {target.state.overwritten}"
+
+
+def _unvouching(state: State) -> Iterator[str]:
+    """See `ledger.measured_apps`."""
+    apps, streams = state.measured_apps, state.roster.streams
+    running = [each for each in state.open_plans() if each.start_us <= state.at_us < each.end_us]
+    if not (plans := apps.needed_in(running, streams)):
+        return
+    names, cluster = listed({each.experiment for each in plans}), state.cluster
+    excluded = f"Apps apply {names} while series measure it, so its measurements in {cluster} are excluded"
+    if state.is_split:
+        yield f"{excluded}: the cluster is split into shards. Divide it into smaller clusters."
+    if silent := {each.node for each in apps.silent.values()}:
+        mark = shlex.join(["switchback", "mark", cluster])
+        yield (
+            f"{excluded}: {listed(silent)} fell silent and may be serving control. If it has stopped, run "
+            f"`{mark} NAME --gone`."
+        )
+    if behind := apps.behind(plans, streams, state.at_us):
+        fix = "Check its connection, its release and its callback."
+        yield f"{excluded}: {listed(behind)} does not vouch for the arm. {fix}"
 
 
 def _callback_troubles(state: State, connected: Collection[str]) -> Iterator[str]:

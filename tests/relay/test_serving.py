@@ -1,0 +1,84 @@
+"""Apps vouch for their arms in an experiment that series measure. It is always on treatment."""
+
+import signal
+
+import pytest
+from msgspec.structs import replace
+
+from switchback.node.serving import START_US
+from switchback.spans import minus, union
+from switchback.wire.batch import decode_batch
+from switchback.wire.series import SeriesRule
+from tests.waiting import until
+
+pytestmark = pytest.mark.wall_clock
+WITHOUT_RELAY = "env", "-u", "SWITCHBACK_RELAY"
+each_way = pytest.mark.parametrize(("language", "prefix"), [("go", ()), ("python", WITHOUT_RELAY)])
+
+
+@pytest.fixture(autouse=True)
+def measured(platform):
+    def grant(stream, plain=platform.grant):
+        (experiment,) = (found := plain(stream)).experiments
+        runs = tuple(replace(run, rules=(SeriesRule("m", "x", "", 1.0, None),)) for run in experiment.runs)
+        return replace(found, experiments=(replace(experiment, runs=runs),))
+
+    platform.grant, platform.block_us = grant, 60_000_000
+
+
+def reports(stream):
+    caches = (decode_batch(each).cache for each in list(stream.batches.values()))
+    return [each.serving for each in caches if each and each.serving]
+
+
+def unvouched(platform, from_us, to_us):
+    """Once every stream has reported, or closed."""
+    until(lambda: all(s.watermark_us >= to_us or _has_closed(s) for s in list(platform.streams.values())))
+    found = []
+    for stream in list(platform.streams.values()):
+        sure = [(v.from_us, v.to_us) for each in reports(stream) for v in each.vouches if v.arm]
+        found += minus(((from_us, to_us),), union(sure, *(each.idle for each in reports(stream))))
+    return union(found)
+
+
+def _has_closed(stream):
+    return any(to_us > 1 << 52 for each in reports(stream) for _, to_us in each.idle)
+
+
+def is_vouched_now(platform):
+    return not unvouched(platform, now_us := platform.now_us(), now_us + 1000)
+
+
+def past_its_start(platform):
+    due_us = platform.now_us() + START_US + 300_000
+    until(lambda: platform.now_us() > due_us)
+
+
+@each_way
+def test_one_failing_callback_among_healthy_ones_leaves_the_time_unvouched(machine, platform, prefix):
+    healthy, broken = machine.client(prefix, applies=True), machine.driver(prefix)
+    broken.flips(fails=True)
+    assert broken.connect(cluster="cache-01", applies=True)
+    past_its_start(platform)
+    span = platform.now_us(), platform.now_us() + 500_000
+    assert unvouched(platform, *span) == (span,)
+    broken.flips(fails=False)
+    until(lambda: is_vouched_now(platform))
+    assert {each for s in platform.streams.values() for each in reports(s)[-1].applies} == {
+        ("eviction", tuple(sorted(healthy.flips()[-1][2])))
+    }
+    assert broken.close()
+    until(lambda: is_vouched_now(platform))
+
+
+def test_a_relay_does_not_vouch_for_the_time_in_which_it_stood_still(machine, platform):
+    machine.use_real_relay()
+    machine.client().begin()
+    past_its_start(platform)
+    machine.relay.send_signal(signal.SIGSTOP)
+    span = platform.now_us() + 500_000, platform.now_us() + 3_500_000
+    until(lambda: platform.now_us() > span[1])
+    machine.relay.send_signal(signal.SIGCONT)
+    platform.streams = dict([list(platform.streams.items())[-1]])
+    assert unvouched(platform, *span) == (span,)
+    until(lambda: is_vouched_now(platform))
