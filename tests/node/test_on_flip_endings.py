@@ -427,6 +427,21 @@ def test_somebody_owes_control_for_every_child_on_treatment(platform, how):
     )
 
 
+@pytest.mark.parametrize("child_lives", [True, False])
+def test_the_adopter_of_a_killed_parent_owes_control_for_its_children(platform, child_lives):
+    platform.block_us = 3600 * SECOND_US
+    setup = f"def apply(arm): os.fork() or os._exit({child_lives} and len(os.read(0, 1)))\n"
+    rest = f"{child_lives} or os.wait()\nsignal.raise_signal(signal.SIGKILL)"
+    with subprocess.Popen(python(setup + CONNECT + rest), stdin=subprocess.PIPE) as parent:
+        parent.wait(120)
+        (stream,) = platform.streams.values()
+        with switchback.connect("cache-01"):
+            until(lambda: stream.close)
+    report = decode_batch([*stream.batches.values()][-1]).cache
+    duties = report.driver.duties if report and report.driver.finished else ()
+    assert [duty.experiment for duty in duties] == ["eviction"] * child_lives
+
+
 def test_a_parent_whose_idle_workers_outlive_it_leaves_no_duty(platform):
     platform.block_us = 3600 * SECOND_US
     program = """

@@ -35,6 +35,8 @@ def untie(ties: list[Tie]) -> None:
 class PendingChildren:
     def __init__(self, on_change: Callable[[], None]) -> None:
         self._on_change = on_change
+        self.more_ties: Callable[[Mapping[str, Choice]], list[Tie]] = lambda _: []
+        """Locks, by which another process can see those children if this one is killed."""
         self._ties: list[Tie] = []
         """The one for the next children, once there has been a fork under these settings."""
         self._controls: dict[int, Mapping[str, Choice]] = {}
@@ -50,6 +52,7 @@ class PendingChildren:
         if pending_controls and not self._ties:
             reading, writing = os.pipe()
             self._ties.append(Tie(writing, os.fstat(writing)))
+            self._ties += self.more_ties(pending_controls)
             self._controls[reading] = pending_controls
 
     def await_all(self) -> None:

@@ -25,6 +25,7 @@ from switchback.node.spool.proof import place
 from switchback.node.spool.recorder import OwnSink, RowSink
 from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
+from switchback.node.spool.treated_children import lock_for_children
 from switchback.node.stamper import Choice
 from switchback.node.stream import Stats, Stream
 from switchback.wire.limits import new_stream_id
@@ -175,6 +176,7 @@ class RunningStream(Running):
         spool = Spool(new_folder(self._spools, stream), origin, spool_bytes)
         apply = self._callbacks.apply if self._callbacks else None
         self.stream = Stream(self._link_config, spool, source, self._call_soon, apply)
+        self.stream.pending_children.more_ties = partial(lock_for_children, spool.folder)
         self.recorder = self.stream.recorder
 
     @property

@@ -27,8 +27,11 @@ from switchback.node.spool.proof import Proof
 from switchback.node.spool.records import Origin
 from switchback.node.spool.slots import SLOTS_NAME, Slots
 from switchback.node.spool.spool import Spool, page_name
+from switchback.node.spool.treated_children import left_on_treatment
 from switchback.wire.batch import Death
+from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.messages import ExperimentGrant, Grant
+from switchback.wire.vouch import CacheReport, DriverReport, Duty
 
 FIRST_ROW_US = SECOND_US
 """A forked child's first row is timed before its stream begins."""
@@ -59,6 +62,7 @@ class Orphan:
             born_us += spool.origin.own_offset_us - own_offset_us
         self._ran_another_program = EXEC_NAME in folder.names()
         self._server_seq: int | None = None
+        self._treated: list[str] = []
         self._courier = not (self.known_dead or spool.progress.ended)
         self._link = Link(
             link_config, spool, self, born_us, Sender.COURIER if self._courier else Sender.ADOPTER
@@ -67,6 +71,8 @@ class Orphan:
 
     async def finish(self) -> bool:
         """Send all that may be sent. True if the spool has no batch left that the servers could use."""
+        if not self.spool.progress.ended:
+            self._treated = await left_on_treatment(self.spool.folder)
         if self.spool.backlog.entries or self.spool.backlog.answered or not self._courier:
             await self._link.run()
         return not (self._courier and self.spool.backlog.entries)
@@ -106,7 +112,16 @@ class Orphan:
             self._note_death(table)
         else:
             progress.deaths = progress.unrecorded = None
-        self.spool.cut(table, None, even_if_empty=False)
+        report = self._children_s_duties(self._link.fix) if self._treated else None
+        self.spool.cut(table, None, even_if_empty=bool(report), report=report)
+
+    def _children_s_duties(self, fix: Fix) -> CacheReport:
+        """As the process would have said at its exit. It vouches for nothing since its own last report."""
+        origin = self.spool.origin
+        from_us, to_us = (fix.at(each).low_us for each in (origin.born_us, self._clock.monotonic_us()))
+        duties = tuple(Duty(name, (), True) for name in self._treated[:MAX_GROUPS])
+        is_cache = origin.role == "cache"
+        return CacheReport(driver=DriverReport(0, False, is_cache, from_us, to_us, (), duties, finished=True))
 
     def _note_death(self, table: Table) -> None:
         spool, origin = self.spool, self.spool.origin

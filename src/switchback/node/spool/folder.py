@@ -146,14 +146,14 @@ class DiskFolder:
             raise OSError(errno.EDQUOT, f"this machine's spools have reached spool_bytes, {self.limit_bytes}")
         self.usage.add(size_bytes)
 
-    def _open(self, name: str, flags: int) -> int:
+    def open(self, name: str, flags: int) -> int:
         return os.open(name, flags | os.O_NOFOLLOW, 0o600, dir_fd=self.descriptor)
 
     def names(self) -> list[str]:
         return os.listdir(self.descriptor)
 
     def read(self, name: str, offset_bytes: int = 0, size_bytes: int = -1) -> bytes:
-        with open(name, "rb", opener=self._open) as file:
+        with open(name, "rb", opener=self.open) as file:
             file.seek(offset_bytes)
             return file.read(size_bytes)
 
@@ -163,7 +163,7 @@ class DiskFolder:
         size_bytes = os.fstat(self._appending[1]).st_size if self._appending else 0
         self._reserve(disk_bytes(size_bytes + len(data)) - disk_bytes(size_bytes))
         if not self._appending:
-            self._appending = name, self._open(name, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+            self._appending = name, self.open(name, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
         while data:
             data = data[os.write(self._appending[1], data) :]
 
@@ -171,7 +171,7 @@ class DiskFolder:
         """For any thread."""
         with contextlib.suppress(OSError):
             if is_due:
-                os.close(self._open(EXEC_NAME, os.O_WRONLY | os.O_CREAT))
+                os.close(self.open(EXEC_NAME, os.O_WRONLY | os.O_CREAT))
             else:
                 os.unlink(EXEC_NAME, dir_fd=self.descriptor)
 
@@ -185,7 +185,7 @@ class DiskFolder:
         if copies_on_write(self.descriptor):  # It reserves nothing, so a full disk would lose the rows.
             raise OSError(errno.ENOTSUP, "a file on a copy-on-write file system is not safe to map")
         self._reserve(size_bytes)
-        descriptor = self._open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+        descriptor = self.open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL)
         try:
             # Writing to a hole in a mapped file on a full disk would lose the file's rows. Real zeros
             # reserve the space as fallocate would, and also spare requests most of their page faults.
@@ -206,7 +206,7 @@ class DiskFolder:
             os.close(descriptor)
 
     def map_existing(self, name: str) -> mmap.mmap:
-        with open(name, "r+b", opener=self._open) as file:
+        with open(name, "r+b", opener=self.open) as file:
             return GuardedMap(file.fileno(), 0)
 
     def remove(self, name: str) -> None:
