@@ -90,6 +90,7 @@ def test_everything_is_paused_in_an_incident_with_no_quorum_and_then_reaches_its
 
         found = until(results, 240)
         assert found["effect"] == pytest.approx(-2, abs=0.5) and found["suspended_pairs"] > 2
+        assert "for which it was paused" in found["headline"] and "on-call" in str(found["notes"])
         events = json.loads(cli("history", "pool", "--json").stdout)
         assert [each["action"] for each in events] == ["create", "pause", "resume"]
         assert "on-call" in events[1]["by_name"] and "paged" in events[1]["detail"]

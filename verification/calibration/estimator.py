@@ -22,6 +22,7 @@ from switchback.analysis.results import results
 from switchback.analysis.verdicts.decision import analyze
 from switchback.ledger.seal import Seal
 from switchback.schedule.experiment import Experiment, Metric
+from switchback.schedule.pauses import Pause
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
 from switchback.schedule.screen import Step
 from switchback.schedule.versions import History, SetAside
@@ -111,6 +112,17 @@ def setting_aside(panel: Panel, experiment: Experiment, stretches: Iterable[rang
         History.begin(experiment), horizon=experiment.blocks, set_asides=set_asides
     )
     return results(panel, history)
+
+
+def pausing(panel: Panel, experiment: Experiment, blocks: Iterable[int]) -> Results:
+    """Every cluster was paused for those blocks."""
+    start_of = experiment.start_of
+    pauses = tuple(
+        Pause(id=str(each), from_us=start_of(each), until_us=start_of(each + 1)) for each in blocks
+    )
+    return results(
+        panel, msgspec.structs.replace(History.begin(experiment), horizon=experiment.blocks, pauses=pauses)
+    )
 
 
 def by_label(runs: Sequence[Run], running: bool = False) -> Breakdown:

@@ -50,6 +50,7 @@ from switchback.analysis.verdicts.edits import (
 )
 from switchback.analysis.verdicts.halting_verdict import check_stored_halt
 from switchback.analysis.verdicts.mixed_units import check_units
+from switchback.analysis.verdicts.paused import check_pauses
 from switchback.analysis.verdicts.set_aside import weigh_set_asides
 from switchback.analysis.verdicts.suspended import suspended_pairs, weigh_suspensions
 from switchback.analysis.verdicts.suspicion import (
@@ -87,6 +88,7 @@ def results(
     case = case.with_numbers(winner=history.experiment.winner).checked(
         earlier_looks=check_earlier_looks(case, _before_edits(panel, history, others, settles_within_us)),
         settings=check_settings(case, history),
+        pauses=check_pauses(case.numbers, history),
         screen=check_screen(history, case.numbers.running),
     )
     # These two say what the others came to.
@@ -203,7 +205,9 @@ def _before_edits(
         restarts = _question(before) != _question(after)
         if after.first_block >= end or not (restarts or could_flatter(before.experiment, after.experiment)):
             continue
-        then = History(versions=history.versions[: before.number], suspensions=history.suspensions)
+        then = History(
+            versions=history.versions[: before.number], suspensions=history.suspensions, pauses=history.pauses
+        )
         made = min(grid.block_at(after.created_us), after.first_block) // 2 * 2
         if made - _restart(then, made) < 2 * MIN_PAIRS:
             continue

@@ -4,6 +4,7 @@ from switchback.schedule.durations import format_duration, format_second
 from switchback.schedule.grants import Schedule
 from switchback.schedule.pauses import Pause
 from switchback.schedule.versions import History
+from switchback.spans import Span
 
 _TOLD = 3
 
@@ -40,6 +41,17 @@ def _broken_holds(history: History, pause: Pause, blocks: range) -> list[int]:
         if length > 1 and first + length > run.first_block
         if any(run.arms[max(first - run.first_block, 0) :][:1])
     ]
+
+
+def takes_treatment(schedule: Schedule, pause: Pause, within: Span) -> bool:
+    """Whether it kept some cluster from treatment in that span."""
+    grid = schedule.history.experiment
+    from_us, to_us = max(pause.from_us, within[0]), min(pause.until_us or within[1], within[1])
+    blocks, clusters = (
+        (grid.block_at(from_us), grid.blocks_before(to_us)),
+        filter(pause.covers, schedule.end_blocks),
+    )
+    return from_us < to_us and any(any(run.arms) for each in clusters for run in schedule.runs(each, *blocks))
 
 
 def pause_notes(history: History, until_us: int) -> list[str]:
