@@ -16,7 +16,7 @@ FEWEST_ROUNDS, MOST_ROUNDS = 2, 24
 LONG_SHARE = 1 / 4
 """Of the duration, at most, for long stays."""
 
-Why = Literal["trailed", "guardrail", "harmful", "unmeasured"]
+Why = Literal["trailed", "guardrail", "failing", "harmful", "unmeasured"]
 _CONTEXT = "switchback 2027-01-08 screen v1"
 
 

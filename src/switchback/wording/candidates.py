@@ -11,6 +11,7 @@ STANDINGS = {
     "running": ("undecided", "Not dropped"),
     "trailed": ("plain", "Trailed"),
     "guardrail": ("worse", "Harmed a guardrail"),
+    "failing": ("worse", "Crashed or hung"),
     "unmeasured": ("suspect", "Not measured"),
     "harmful": ("harmful", "Harmful"),
 }

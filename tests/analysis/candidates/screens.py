@@ -24,16 +24,20 @@ def plan(**changes):
     return experiment(**usual | {"metrics": {"ms": Metric("lower", unit="ms")}} | changes)
 
 
-def reporting_deaths(deliver):
+def reporting_deaths(deliver, **more):
     """As every node since 0.6.0 does. Nothing ships where a crash would go unseen."""
     batch = msgspec.msgpack.decode(deliver.batch, type=Batch)
-    return replace(deliver, batch=msgspec.msgpack.encode(replace(batch, deaths=())))
+    return replace(deliver, batch=msgspec.msgpack.encode(replace(batch, **{"deaths": ()} | more)))
 
 
 class Screened:
-    """`serve` takes an arm's name and for how many blocks it has run, and gives the means or None."""
+    """`serve` takes an arm's name and for how many blocks it has run, and gives the means or None.
 
-    def __init__(self, serve=lambda name, _: {"ms": 10 * (1 - GAINS[name])}):
+    `fail` takes the name, the block and its middle, and gives more fields for a batch.
+    """
+
+    def __init__(self, serve=lambda name, _: {"ms": 10 * (1 - GAINS[name])}, fail=lambda *_: {}):
+        self._fail = fail
         self.world, self.store, self._serve = World(), MemoryStore(), serve
         self.world.now_us = T0 - 5 * S
         self.block, self._random, self._stays = 0, np.random.default_rng(1), {}
@@ -77,7 +81,8 @@ class Screened:
         values = {metric: mean * self._random.normal(1, 0.05, 20) for metric, mean in means.items()}
         end_s = (block + 1) * BLOCK_S
         group = [stamp], [end_s - BLOCK_S + 0.2 + at for at in range(20)], values
+        more = self._fail(name, block, T0 + (end_s - BLOCK_S // 2) * S)
         await owner.step(
-            end_s, *(reporting_deaths(owner.batch(stream, end_s, group)) for stream in ("s0", "s1"))
+            end_s, *(reporting_deaths(owner.batch(stream, end_s, group), **more) for stream in ("s0", "s1"))
         )
         await owner.step(end_s + 4)

@@ -9,7 +9,7 @@ from switchback.analysis.candidates.report import RankedCandidate, Ranking, Span
 from switchback.analysis.candidates.rule import measured_turns
 from switchback.schedule.experiment import Experiment
 
-_GROUPS = "winner", "running", "trailed", "guardrail", "unmeasured", "harmful"
+_GROUPS = "winner", "running", "trailed", "guardrail", "failing", "unmeasured", "harmful"
 
 
 def ranking(experiment: Experiment, readings: Readings, end_block: int) -> Ranking:

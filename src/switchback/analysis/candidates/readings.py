@@ -29,11 +29,14 @@ class Readings:
         """By cluster and block, a place in `names`."""
         self.cells = {name: np.zeros((2, len(clusters), 0)) for name in experiment.metrics}
         """By metric: the values, and the traffic behind them, which is 0 where there is no value."""
+        self.failures = np.zeros((2, len(clusters), 0))
+        """The deaths, and the share of requests that went unrecorded. NaN where nobody counted."""
 
     def reach(self, blocks: int) -> None:
         if (more := blocks - self.arms.shape[1]) > 0:
             self.arms = np.pad(self.arms, ((0, 0), (0, more)))
             self.cells = {name: np.pad(its, ((0, 0), (0, 0), (0, more))) for name, its in self.cells.items()}
+            self.failures = np.pad(self.failures, ((0, 0), (0, 0), (0, more)), constant_values=np.nan)
 
     def add(self, history: History, seal: Seal, included: Totals, excluded: Totals) -> None:
         """The seal needs its metrics only if a quantile decides."""
@@ -41,6 +44,7 @@ class Readings:
         self.reach(plan.block + 1)
         cell = self.rows[seal.cluster], plan.block
         self.arms[cell] = self.names.index(history.arm_name(plan.version, plan.arm))
+        self.failures[:, *cell] = _failures(seal)
         left_out = sum(sum(counts[KEPT]) for counts in seal.excluded.values())
         if ran_its_arm(sum(seal.confirmed[KEPT]), left_out) and Status.SUSPENDED.label not in seal.excluded:
             for name, cells in self.cells.items():
@@ -72,6 +76,12 @@ class Readings:
             sources = (count + excluded.get(name, (0,))[0]) / max(end - first, 1)
             return total / count * sources, 1
         return total / count, 1 if metric.gauge else count
+
+
+def _failures(seal: Seal) -> tuple[float, float]:
+    deaths = (seal.deaths.count if seal.deaths else 0) + (seal.vanished.kept if seal.vanished else 0)
+    requests = seal.requests
+    return deaths, requests.unrecorded / requests.begun if requests and requests.begun else math.nan
 
 
 def _quantile(summary: MetricSummary, share: float) -> float:

@@ -1,8 +1,10 @@
 """The screen's rule: which candidates go on after each round. It is a function of the seals alone.
 
-After each round from the second on, it drops those that clearly harm a guardrail, and those that clearly
-trail the leader. When the time for short blocks is up, all but the leader trail. A kept candidate is spared
-that, and then meets the leader in a round of long stays. A block that no cluster measured takes no time.
+After each round from the second on, it drops those that clearly harm a guardrail, crash or hang, and those
+that clearly trail the leader. One that only seems to crash or hang may not lead yet, or it would put the
+others out before that was clear. When the time for short blocks is up, all but the leader trail. A kept
+candidate is spared that, and then meets the leader in a round of long stays. A block that no cluster measured
+takes no time.
 
 The rule only chooses. The winner's verdict comes from later blocks, so no level here bears on its error.
 """
@@ -12,6 +14,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from switchback.analysis.candidates.estimate import Effects, Gap
+from switchback.analysis.candidates.failures import is_failing, is_suspect, leans
 from switchback.analysis.candidates.readings import Readings
 from switchback.analysis.inputs.table import DEFAULT_HARM_SHARE
 from switchback.schedule.screen import FEWEST_ROUNDS, Screen, Step, Why
@@ -60,13 +63,19 @@ class _Look:
         spent = int(self._has_value.any(axis=0).sum())
         if not measured or spent < FEWEST_ROUNDS * (len(measured) + 1):
             return None
-        dropped: dict[str, Why] = dict.fromkeys(self._harming_guardrails(), "guardrail")
+        is_over = last.stay > 1 or spent + last.round_blocks > screen.short_blocks
+        rounds = [blocks for _, blocks in screen.rounds(self._round.stop)]
+        failures = {name: leans(self._readings, rounds, name) for name in last.running}
+        dropped: dict[str, Why] = {
+            name: "failing" for name in failures if is_failing(failures[name], is_over)
+        }
+        dropped |= dict.fromkeys(self._harming_guardrails(), "guardrail")
         if dropped.keys() >= set(measured):  # The verdict on the best of them will say so.
             dropped = {}
-        behind = self._behind([name for name in measured if name not in dropped])
-        if behind is None:
+        contenders = [name for name in measured if name not in dropped]
+        trusted = [name for name in contenders if is_over or not is_suspect(failures[name])]
+        if (behind := self._behind(trusted or contenders)) is None:
             return None
-        is_over = last.stay > 1 or spent + last.round_blocks > screen.short_blocks
         kept = self._experiment.keep if last.stay == 1 and (screen.long_stay > 1 or not is_over) else ()
         for name, gap in behind.items():
             if name not in kept and (is_over or (gap and gap.value > gap.reach(TRAILING_LEVEL))):
