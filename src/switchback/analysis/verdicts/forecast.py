@@ -1,11 +1,13 @@
 """What would settle an undecided verdict, if the estimate is right."""
 
 import math
+from bisect import bisect_left
 
+from switchback.analysis.checks.rare_harm import pairs_to_wait
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, Look
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Table
-from switchback.analysis.report import MetricResult
+from switchback.analysis.report import Interval, MetricResult
 from switchback.analysis.verdicts.rule import decide
 from switchback.schedule.durations import UNITS_US, format_duration
 
@@ -13,10 +15,13 @@ POWER_Z = 2.9
 """An effect of this many standard errors has an 80% chance of a verdict at the planned end."""
 LAUNCH_POWER_Z = 2.4
 """The same for the bound on a launch."""
+_LUCK = 0.84
+"""An estimate falls short of the truth by more standard errors than this once in five."""
 
 
 def needed_pairs(measure: Measure, row: MetricResult) -> int | None:
-    pairs = measure.table.pairs
+    """How many more give an 80% chance of a verdict. Once it has ended, that is in a new run."""
+    table, pairs = measure.table, measure.table.pairs
     if row.verdict != "undecided":
         return None
     if row.effect is None:
@@ -26,18 +31,34 @@ def needed_pairs(measure: Measure, row: MetricResult) -> int | None:
     if any(check.name in ("silenced", "rare_harm") and check.status == "suspect" for check in row.checks):
         return None
     distance = max(abs(row.effect), (row.margin or 0) - abs(row.effect))
+    outwards = distance > abs(row.effect)
+    side = math.copysign(1, row.effect) * (1 if outwards else -1)
     # Each interval's standard error, taking it to have as many of them as one with the short blocks' freedom.
-    look, unit = Look(final=measure.table.stage == "planned_end"), Estimate(0.0, 1.0, measure.effect.df)
-    error = max(
-        z * ((each.high or 0) - (each.low or 0)) / 2 / (one.high or math.inf)
-        for z, each, one in (
-            (POWER_Z, row.likeliest, look.interval(unit)),
-            (LAUNCH_POWER_Z, row.launch, look.bound(unit)),
-        )
-    )
-    if error >= 1000 * distance:
+    look, unit = Look(final=table.stage == "planned_end"), Estimate(0.0, 1.0, measure.effect.df)
+    error = _reach(row.likeliest, side) / (look.interval(unit).high or math.inf)
+    launch_error = _reach(row.launch, side) / (look.bound(unit).high or math.inf)
+    if (largest := max(POWER_Z * error, LAUNCH_POWER_Z * launch_error)) >= 1000 * distance:
         return None
-    return max(math.ceil(pairs * (error / distance) ** 2) - pairs, 1)
+    at_an_end = max(math.ceil(pairs * (largest / distance) ** 2) - pairs, 1)
+    if not table.running:
+        return at_an_end
+
+    def is_enough(more: int) -> bool:
+        """For an early look, whose interval is far wider than a planned end's."""
+        growth, early = 1 + more / pairs, Look(final=False)
+        then = Estimate(0.0, 1.0, (unit.df + 1) * growth - 1)
+        reaches = error * (early.reach(then) + _LUCK), launch_error * ((early.bound(then).high or 0) + _LUCK)
+        return max(reaches) <= distance * math.sqrt(growth)
+
+    early = bisect_left(range(100 * (pairs + at_an_end)), True, lo=1, key=is_enough)
+    left = (table.planned_pairs or 0) - pairs
+    has_its_end = table.stage == "running" and at_an_end <= left
+    return max(min(early, left) if has_its_end else early, pairs_to_wait(table))
+
+
+def _reach(interval: Interval, side: float) -> float:
+    """From its effect to the end that stands in the way."""
+    return abs(((interval.high if side > 0 else interval.low) or 0) - (interval.effect or 0))
 
 
 def remedy_for(table: Table, row: MetricResult, needed: int | None) -> str:
