@@ -30,23 +30,21 @@ SHAPES = {
 }
 
 
-BETWEEN_TWO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It lies between two shapes.")
+def waiting(hours):
+    return lambda share: hours_on(share[None], 3)[0] > hours
 
 
-@pytest.mark.parametrize(
-    ("shape", "least"),
-    [
-        *(pytest.param(shape, 0.96e-4, marks=[BETWEEN_TWO] * (shape == "a wait")) for shape in SHAPES),
-        ("a wait", 0.95e-4),
-    ],
-)
-def test_some_answer_goes_as_far_as_any_way_to_settle(shape, least):
+WAITS = {f"a wait of {hours}h": waiting(hours) for hours in (1, 3, 5, 6, 8, 9, 10)}
+
+
+@pytest.mark.parametrize("shape", SHAPES | WAITS)
+def test_some_answer_goes_as_far_as_any_way_to_settle(shape):
     """The move is far too small to be clear, so it goes straight through the weights that the noise chose."""
     launch = Launch(measure := Measure(World().table(plan(4)), "latency_ms"))
-    move = 1e-4 * SHAPES[shape](GAIN.schedule.arms[0] * 1.0)
+    move = 1e-4 * (SHAPES | WAITS)[shape](GAIN.schedule.arms[0] * 1.0)
     before, after = (launch.holds_of(launch.fleet.of(measure.values) + each)[0].now for each in (0, move))
     furthest = max(new.value - old.value for old, new in zip(before.answers, after.answers, strict=True))
-    assert not after.moved and least < furthest < 1.25e-4
+    assert not after.moved and 0.96e-4 < furthest < 1.25e-4
 
 
 @pytest.mark.parametrize("se", [0.1, 0.3, 0.65, 2])

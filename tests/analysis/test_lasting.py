@@ -1,5 +1,6 @@
 """The newest schedule, and the verdicts that it gives before an interval could."""
 
+import re
 from dataclasses import replace
 from functools import partial
 
@@ -126,10 +127,15 @@ def test_a_gain_seldom_passes_before_a_stall_that_comes_once_in_two_days_on_trea
     assert 0 < np.mean(wrong) < 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A short run's end cannot wait for rare harm.")
-def test_a_week_seldom_ships_before_a_stall_that_comes_once_in_two_days_on_treatment():
-    week = World(effect=-3, noise=0.3).table(newest(days=7))
-    assert (analyze(week).verdict == "better") * np.exp(-week.schedule.arms[0].sum() / 144) < 0.1
+@pytest.mark.parametrize(("days", "hours"), [(3, 12), (7, 28), (14, None)])
+def test_a_run_that_ends_before_day_eleven_says_how_rare_a_stall_it_could_have_missed(days, hours):
+    table = World(effect=-3, noise=0.3).table(newest(days=days))
+    found = analyze(table)
+    told = re.search(r"cannot rule out .*a stall, that comes less than once in (\d+)h", found.headline)
+    assert found.verdict == "better" and bool(told) == bool(hours)
+    if told:
+        missed = np.exp(-table.schedule.arms[0].sum() / 3 / int(told[1]))
+        assert missed < 0.05 and int(told[1]) == pytest.approx(hours, abs=2)
 
 
 @pytest.mark.usefixtures("no_wait")
@@ -164,11 +170,15 @@ def test_an_incident_that_lasts_as_long_as_the_first_hold_gets_no_verdict():
     assert analyze(adding(table, lambda arms, share: -20 * (hours > 8))).verdict == "undecided"
 
 
-def test_a_step_late_in_one_hold_convicts_no_treatment_that_does_nothing_else():
+@pytest.mark.parametrize(("ends_at_the_flip", "verdict"), [(False, "undecided"), (True, "worse")])
+def test_a_step_late_in_one_hold_convicts_a_treatment_that_does_nothing_else_only_if_the_flip_ends_it(
+    ends_at_the_flip, verdict
+):
     table = World(effect=0).table(newest())
-    hours = hours_on(table.schedule.arms, 3)[0].repeat(12)
-    found = analyze(adding(table, lambda arms, share: 12 * (hours > 39)))
-    assert found.verdict == "undecided" and found.high > 12
+    late = hours_on(table.schedule.arms, 3)[0].repeat(12) > 39
+    step = late if ends_at_the_flip else np.maximum.accumulate(late)
+    found = analyze(adding(table, lambda arms, share: 12 * step))
+    assert found.verdict == verdict and (found.high > 12 or not ends_at_the_flip)
 
 
 def test_halves_find_a_gain_that_warms_up_amid_noise_that_the_fleet_shares():

@@ -36,10 +36,16 @@ def with_errors(factors, noise=0.02, seed=1, **metric):
     return replace(GAIN, series=GAIN.series | {"error": errors})
 
 
-@pytest.mark.parametrize("cost", [lambda hours: 3 * (hours > 40), lambda hours: 0.6 * hours / 24])
-def test_a_leak_that_takes_days_is_not_shipped_at_the_end(cost):
+@pytest.mark.parametrize(
+    ("cost", "at_first"),
+    [
+        (lambda hours: 3 * (hours > 40), "Treatment is better so far"),
+        (lambda hours: 0.6 * hours / 24, "The verdict is undecided"),
+    ],
+)
+def test_a_leak_that_takes_days_is_not_shipped_at_the_end(cost, at_first):
     table = adding(GAIN, lambda arms, share: cost(hours_on(arms, 36)))
-    assert analyze(table.first(90)).headline.startswith("Keep it running. Treatment is better so far")
+    assert analyze(table.first(90)).headline.startswith(f"Keep it running. {at_first}")
     found = analyze(table)
     assert (found.verdict, found.covers_us) == ("worse", 78 * HOUR_US)
 

@@ -11,6 +11,8 @@ from switchback.analysis.inputs.table import Flags, Floats, Integers
 LAGS = (1 / 3, 1 / 5, 1 / 9, 1 / 27, 1 / 81)
 WINDOWS = (1, 1 / 2)
 WAITS = (2 / 3, 4 / 9, 2 / 9)
+VAGUE_WAIT = (0.4, 1)
+"""It ends at any time between these. A fit trusts the edge of a sharp wait, so it falls short of others."""
 COLD_STARTS = (1 / 5, 1 / 15)
 """The times of the shapes, as shares of the time to settle."""
 SHORTEST_LAG = 0.3
@@ -28,7 +30,10 @@ def lags_of(horizon: float) -> list[float]:
 
 
 def early_shapes(share: Floats, by_stay: ByStay, horizon: float) -> list[Floats]:
-    """The slowest lag comes first. A slope of 1 on any moves the effect up by 1 as it settles."""
+    """The slowest lag comes first, and the vague wait last.
+
+    A slope of 1 on any moves the effect up by 1 as it settles.
+    """
 
     def window(blocks: int) -> Floats:
         return np.convolve(share, np.full(blocks, 1 / blocks))[: len(share)] - share
@@ -44,6 +49,7 @@ def early_shapes(share: Floats, by_stay: ByStay, horizon: float) -> list[Floats]
         *(window(max(round(each * horizon), 2)) for each in WINDOWS),
         *(wait(each * horizon) for each in WAITS),
         *(cold_start(each * horizon) for each in COLD_STARTS if each * horizon >= SHORTEST_LAG),
+        -by_stay(lambda stay: np.interp(stay / horizon, VAGUE_WAIT, (1, 0))),
     ]
 
 
