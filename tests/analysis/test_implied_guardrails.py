@@ -4,11 +4,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from switchback.schedule.experiment import Metric
 from switchback.schedule.implied import IMPLIED, with_implied
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import History
 from tests.analysis.test_results import answer
-from tests.analysis.worlds import experiment, recorded
+from tests.analysis.worlds import experiment, recorded, summary
 
 REQUESTS = SLICES, 200
 
@@ -62,6 +63,40 @@ def test_a_middleware_that_was_tried_for_an_hour_withholds_nothing():
 
 def test_errors_that_only_treatment_records_do_not_ship():
     assert judged({"error": (1, 1)}, lambda seal: seal.plan.arm).verdict == "withheld"
+
+
+def beneath_another_layer(plan, in_clusters, rates=(0, 0)):
+    """There the middleware records `abandoned` as unknown."""
+
+    def draw(random, seal):
+        flags = random.random(REQUESTS) < rates[seal.plan.arm]
+        return {"latency_ms": random.normal(20 - 4 * seal.plan.arm, 2, REQUESTS), "abandoned": flags}
+
+    unknown = replace(summary(np.zeros((SLICES, 0))), slice_invalid=(REQUESTS[1],) * SLICES)
+    sealed = [
+        replace(seal, metrics=seal.metrics | {"abandoned": unknown}) if seal.cluster in in_clusters else seal
+        for seal in recorded(plan, draw)
+    ]
+    return answer(sealed, History.begin(plan))
+
+
+@pytest.mark.parametrize("clusters", [0, 1, 4])
+def test_hang_ups_that_a_middleware_could_not_see_are_in_the_first_line(clusters):
+    plan = with_implied(experiment(), None)
+    found = beneath_another_layer(plan, list(plan.weights)[:clusters])
+    assert found.verdict == "better" and ("middleware is not outermost" in found.headline) == bool(clusters)
+
+
+def test_hang_ups_that_other_middlewares_saw_are_still_harm():
+    assert (
+        beneath_another_layer(with_implied(experiment(), None), ["cache-00"], (0, 0.3)).verdict == "harmful"
+    )
+
+
+def test_a_listed_guardrail_on_hang_ups_that_nobody_could_see_is_withheld():
+    plan = experiment(metrics={"latency_ms": Metric("lower"), "abandoned": Metric("lower")})
+    found = beneath_another_layer(plan, plan.weights)
+    assert found.verdict == "withheld" and "outermost" in " ".join(found.next_steps)
 
 
 def test_a_file_can_turn_one_off():

@@ -66,6 +66,26 @@ def test_a_lone_death_is_told_of_under_treatment(arm, clause):
     assert told(answer([dying(s) if s is one else s for s in sealed], History.begin(SHORT))) == clause
 
 
+def test_a_death_just_before_a_flip_is_counted_as_blocks_has_it_and_told_of():
+    sealed = healthy(SHORT)
+    at = next(at for at in range(4, 19) if (sealed[at].plan.arm, sealed[at + 1].plan.arm) == (0, 1))
+    sealed[at] = dying(sealed[at], 1, sealed[at].plan.end_us - 1000)
+    found = answer(sealed, History.begin(SHORT))
+    assert told(found) == "that a flip to treatment caused a death at the very end of a block on control."
+    (check,) = (each for each in found.metrics[0].checks if each.name == "deaths")
+    assert check.finding.startswith("Nodes that crashed or fell silent: 0 under treatment, 1 under control.")
+    assert check.finding.endswith(
+        "may have come in the next, which gives 1 under treatment, 0 under control."
+    )
+
+
+@pytest.mark.parametrize("settles_within_us", [0, None])
+@pytest.mark.parametrize("coin", ["matched", "staged"])
+def test_opposite_arms_hide_harm_through_anything_shared(coin, settles_within_us):
+    plan = experiment(4, 168, coin=coin, settles_within_us=settles_within_us).newly_laid_out()
+    assert ("clusters share" in told(analyze(World(effect=-3).table(plan)))) == (coin == "matched")
+
+
 def test_blocks_in_which_nobody_watched_for_deaths():
     sealed = [replace(s, deaths=Deaths(0, (), 1)) if s.plan.block < 4 else counted(s) for s in seals(SHORT)]
     assert "some apps would not have reported a death" in told(answer(sealed, History.begin(SHORT)))

@@ -5,7 +5,19 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.ledger.seal import Death, Deaths
-from tests.analysis.test_counts import LULL, SHIPPED, STAY, held, lulls_in_control, outcome
+from switchback.schedule.versions import History
+from tests.analysis.test_counts import (
+    HELD,
+    LULL,
+    SHIPPED,
+    STAY,
+    counted,
+    held,
+    lulls_in_control,
+    outcome,
+    under,
+)
+from tests.analysis.test_results import answer
 from tests.analysis.worlds import experiment, seals
 
 
@@ -45,6 +57,13 @@ def test_a_death_at_any_one_time_after_every_flip_does_not_ship_amid_churn(after
 @pytest.mark.parametrize(("after_s", "expected"), [(30, ("withheld", {"deaths"})), (None, SHIPPED)])
 def test_a_job_that_kills_by_the_clock_neither_hides_deaths_at_flips_nor_passes_for_them(after_s, expected):
     assert amid_churn(after_s, 0, 100, 12, hourly_s=[1]) == expected
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_a_silence_in_a_hold_that_passes_for_one_of_control_s_lulls_is_in_the_first_line(is_silent):
+    sealed = under((LULL if is_silent else 1) * lulls_in_control(10, 6, 4))
+    found = answer([replace(counted(seal, 1), format=5) for seal in sealed], History.begin(HELD))
+    assert found.verdict == "better" and ("a hang in a hold on treatment" in found.headline) == is_silent
 
 
 @pytest.mark.parametrize(

@@ -21,10 +21,12 @@ import numpy as np
 from switchback.analysis.candidates.winner import check_screen, screen_end, without_the_dropped
 from switchback.analysis.estimates.intervals import MIN_PAIRS
 from switchback.analysis.estimates.ratios import ratio_series
+from switchback.analysis.inputs.bystanders import are_lookups, of_requests_alone, without_bystanders
 from switchback.analysis.inputs.from_series import as_made, from_series
 from switchback.analysis.inputs.neighbours import neighbours_in
 from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.inputs.table import (
+    ABANDONED,
     NO_ARM,
     Begun,
     Flags,
@@ -322,6 +324,7 @@ def read_run(
         kept=kept,
         first_block=start,
         neighbours=tuple(neighbours_in(current, blocks, traffic, others)),
+        hides_hang_ups=_hides_hang_ups(panel, current, clusters, blocks),
         unhealed=unhealed(history, current.start_of(start)),
     )
     seals = SealsUsed(start, end - 1, *panel.seals(clusters, blocks)) if blocks else None
@@ -347,6 +350,7 @@ def read_run(
             f"The duration was changed from {planned} after numbers could be seen. "
             "Only a look at that first end gets the narrower final interval."
         )
+    table = without_bystanders(table, panel, current.metrics[current.primary_metric])
     table = replace(table, series=_series(panel, history, current, table, aside))
     return from_series(table, panel, current), seals, notes
 
@@ -370,6 +374,8 @@ def _series(
             coarsest = min([metric, *earlier], key=lambda each: each.kept_bits).precision_percent
             rounded = msgspec.structs.replace(metric, precision_percent=coarsest)
             sealed = panel.series(name, rounded, table.clusters, blocks)
+            if metric.implied and name == ABANDONED:
+                sealed = replace(sealed, invalid=np.zeros(sealed.counts.shape[:2]))
             if metric.implied and _says_nothing(sealed):
                 continue
             series[name] = sealed
@@ -377,6 +383,8 @@ def _series(
                 low, high = (panel.series(edge, metric, table.clusters, blocks).histograms for edge in edges)
                 series[name] = replace(series[name], edges=(low, high) if low and high else None)
             series[name] = series[name].only_in(kept)
+            if name != table.primary and are_lookups(series[name], table):
+                series[name] = replace(series[name], of_lookups=True)
             continue
         top, bottom = (
             panel.series(part, metric, table.clusters, blocks).only_in(kept) for part in metric.ratio
@@ -386,10 +394,18 @@ def _series(
             in_seals = set(metric.ratio) <= set(version.experiment.recorded_metrics)
             recorded[span.start - blocks.start : span.stop - blocks.start] = in_seals
         lengths_us = np.diff(experiment.edges_us)[: KEPT.stop]
-        requests = (panel.tallies(table.clusters, blocks).confirmed * recorded * kept)[..., None]
+        assert table.confirmed is not None
+        requests = of_requests_alone(table, table.confirmed, panel.tallies(table.clusters, blocks).confirmed)
+        requests = (requests * recorded * kept)[..., None]
         requests = requests * lengths_us / lengths_us[KEPT].sum()
         series[name] = ratio_series(metric, top, bottom, requests, table.schedule.arms, KEPT)
     return series
+
+
+def _hides_hang_ups(panel: Panel, experiment: Experiment, clusters: Sequence[str], blocks: range) -> bool:
+    if not ((metric := experiment.metrics.get(ABANDONED)) and metric.implied):
+        return False
+    return bool(np.any(panel.series(ABANDONED, metric, clusters, blocks).invalid))
 
 
 def _says_nothing(series: Series) -> bool:

@@ -285,17 +285,16 @@ class DataLoss:
             return None
         loses = self._ahead == Arm.CONTROL
         for arm in (Arm.CONTROL, Arm.TREATMENT) if loses else (Arm.TREATMENT,):
-            timed = self._timed_deaths(arm)
-            for deaths in datings[::-1]:
-                if finding := self._one_sided_deaths(deaths, arm) or timed:
-                    step = (
-                        "`switchback blocks` names them. Find out how that arm kills them or cuts them off. "
-                        "Fix that, then run a new experiment."
-                    )
-                    if loses and arm == Arm.TREATMENT:
-                        return Check("deaths", "passed", finding, bears=True)
-                    finding = f"{finding} {unwatched_blocks(measure.table)}".strip()
-                    return Check("deaths", measure.table.doubt, finding, step)
+            findings = (self._one_sided_deaths(deaths, arm) for deaths in datings)
+            if finding := next(filter(None, findings), "") or self._timed_deaths(arm):
+                step = (
+                    "`switchback blocks` names them. Find out how that arm kills them or cuts them off. "
+                    "Fix that, then run a new experiment."
+                )
+                if loses and arm == Arm.TREATMENT:
+                    return Check("deaths", "passed", finding, bears=True)
+                finding = f"{finding} {unwatched_blocks(measure.table)}".strip()
+                return Check("deaths", measure.table.doubt, finding, step)
         counts = self._by_arm(datings[1])
         return Check("deaths", "passed", self._death_counts(datings[1]), bears=counts[0] > 0 == counts[1])
 
@@ -320,12 +319,15 @@ class DataLoss:
         if not (rows := Lean.in_clusters(schedule, deaths, arm)):
             return ""
         row = rows[0]
-        own = deaths * (np.arange(len(clusters)) == row)[:, None]
-        return f"In {clusters[row]}, nodes die mostly under {arm.label}. {self._death_counts(own)}"
+        own = (np.arange(len(clusters)) == row)[:, None]
+        return f"In {clusters[row]}, nodes die mostly under {arm.label}. {self._death_counts(deaths, own)}"
 
-    def _death_counts(self, deaths: Floats) -> str:
-        treatment, control = self._by_arm(deaths)
-        return f"Nodes that crashed or fell silent: {treatment:,} under treatment, {control:,} under control."
+    def _death_counts(self, deaths: Floats, rows: Flags | bool = True) -> str:
+        """As `blocks` has them, and then as `deaths` dates them, if that differs."""
+        sealed, dated = (self._by_arm(each * rows) for each in (self._measure.table.deaths[0], deaths))
+        counts = "{:,} under treatment, {:,} under control."
+        edges = f" Those at a block's very end may have come in the next, which gives {counts.format(*dated)}"
+        return f"Nodes that crashed or fell silent: {counts.format(*sealed)}{edges * (dated != sealed)}"
 
     def _by_arm(self, counts: Floats) -> tuple[int, int]:
         """Treatment's total, then control's."""

@@ -22,8 +22,8 @@ _NAMED = 3
 
 def check_recorded(measure: Measure, ahead: Arm = Arm.TREATMENT) -> Check | None:
     """None if every request records the metric."""
-    if measure.series.metric.gauge:
-        return None  # Its rows are instants, not requests.
+    if measure.series.metric.gauge or measure.series.of_lookups:
+        return None  # Its rows are instants or lookups, and not requests.
     schedule, requests = measure.table.schedule, measure.confirmed
     shares = ratio(measure.recorded + measure.invalid, requests)
     if np.allclose(shares, requests > 0, rtol=1e-12):

@@ -58,8 +58,11 @@ def check_silent_holds(measure: Measure, outages: Outages) -> Check | None:
     unexplained = _hung_or_died(table) | ~counted[:, None]
     lacking = measure.recorded < (1 - LARGE_SHIFT) * measure.confirmed
     could_fall = np.asarray(((unexplained | lacking) & held).any(axis=1))
-    if finding := _in_clusters(measure, outages, stay, unexplained) or find_fall(measure, stay, could_fall):
+    finding, excused = _in_clusters(measure, outages, stay, unexplained)
+    if finding := finding or find_fall(measure, stay, could_fall):
         return Check("silent_holds", table.doubt, finding, _STEP)
+    if excused and not measure.guardrails:
+        return Check("silent_holds", "untested", excused)
     if measure.guardrails or not (measure.counts * held)[~counted].any():
         return None
     return Check("silent_holds", "passed", _UNCOUNTED)
@@ -109,14 +112,13 @@ def _silence(measure: Measure, row: int, outages: Outages, stay: Integers, unexp
     return _Silence(stay, failed, idle, known & ~lost & ~lulls, like, _lengths(failed, busy))
 
 
-def _not_accidents(silences: dict[int, _Silence], traffic: Floats) -> dict[int, int]:
-    """By cluster, the time on treatment that it did not come through.
+def _not_accidents(silences: dict[int, _Silence], found: dict[int, int], traffic: Floats) -> dict[int, int]:
+    """`found` has, by cluster, the time on treatment that it did not come through.
 
     Silences that line up with the schedule, or come in every stay, are never accidents. Otherwise a lull is
     one if control has the like. So is a silence that clusters on control had too. Any other outage has
     the data of a crash, even if it healed, so only the user can call it an accident, by setting it aside.
     """
-    found = {row: time for row, each in silences.items() if (time := each.time())}
     # Among clusters that often idle, those that were found are the ones that line up best by chance.
     tested = [row for row, each in silences.items() if row in found or each.like_control.any()]
     if not found or _line_up([silences[row] for row in tested], traffic[tested]):
@@ -143,20 +145,28 @@ def _line_up(silences: list[_Silence], traffic: Floats) -> bool:
     return shifts_as_good(values, stays > times) <= SHIFT_ERROR
 
 
-def _in_clusters(measure: Measure, outages: Outages, stay: Integers, unexplained: Flags) -> str:
+def _in_clusters(measure: Measure, outages: Outages, stay: Integers, unexplained: Flags) -> tuple[str, str]:
+    """The finding against it, and one on the silences that pass for accidents. Either may be empty."""
     table, counts = measure.table, measure.counts
     low = outages.blocks | (counts < LULL * counts.max(axis=1, keepdims=True))
     rows = np.flatnonzero((low & (stay > SHORT_STAY).any(axis=0)).sum(axis=1) > 1).tolist()
     traffic = ratio(counts.sum(axis=1), (counts > 0).sum(axis=1))
     silences = {row: _silence(measure, row, outages, stay[row], unexplained[row]) for row in rows}
-    found = _not_accidents(silences, traffic)
-    if not found or traffic[list(found)].sum() < LEAST_SHARE * traffic.sum():
-        return ""
-    row = max(found, key=traffic.__getitem__)
-    others = f", and so did {len(found) - 1:,} more" * (len(found) > 1)
+
+    def told(found: dict[int, int], ending: str) -> str:
+        if not found or traffic[list(found)].sum() < LEAST_SHARE * traffic.sum():
+            return ""
+        row = max(found, key=traffic.__getitem__)
+        others = f", and so did {len(found) - 1:,} more" * (len(found) > 1)
+        return (
+            f"{table.clusters[row]} lost much or all of its measurements of {measure.name} after "
+            f"{time_before(table, found[row])} on treatment{others}. {ending}"
+        )
+
+    every = {row: time for row, each in silences.items() if (time := each.time())}
     return (
-        f"{table.clusters[row]} lost much or all of its measurements of {measure.name} after "
-        f"{time_before(table, found[row])} on treatment{others}. A launch would get that far."
+        told(_not_accidents(silences, every, traffic), "A launch would get that far."),
+        told(every, "Control had such silences too, so that may be less traffic or a hang."),
     )
 
 

@@ -17,6 +17,10 @@ from switchback.wire.stamp import Arm
 TRAFFIC_ERROR = 0.005
 ABSENT_HARM = 3
 """With no histograms, and if lower is better, an absent request may have been worse by this many means."""
+_BUSIEST = (
+    " With existing metrics, the busiest stands for the requests. If that counts queries which treatment "
+    "saves, give its `per` a series that counts requests."
+)
 
 
 def traffic_change(measure: Measure) -> Estimate:
@@ -53,7 +57,9 @@ def check_traffic(measure: Measure, ahead: Arm) -> Check:
         f"Traffic moves with the arm. {finding}, so the arms do not serve the same requests.",
         "Look for retries, unrecorded failures or a load balancer that reacts to the change. Record "
         'every request in both arms; if load shifts between clusters, use coin = "fleet". '
-        "A load test must send at a fixed rate, without waiting for replies.",
+        "A load test must send at a fixed rate, without waiting for replies."
+        + _BUSIEST
+        * any(each.metric.series for each in measure.table.series.values()),
     )
     if not failure and abs(change.value) > change.half_width(TRAFFIC_ERROR):
         return Check("traffic", "passed", f"{finding}: too few to explain the effect.", bears=True)

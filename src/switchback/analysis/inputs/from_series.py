@@ -11,6 +11,7 @@ from dataclasses import replace
 import numpy as np
 
 from switchback.analysis.inputs.absences import Absences
+from switchback.analysis.inputs.bystanders import of_requests_alone
 from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.inputs.table import Flags, Floats, Series, Table, Totals, ratio
 from switchback.clock import SECOND_US
@@ -166,6 +167,7 @@ def _without_ticks(table: Table, gauges: list[Series], ticks: Floats) -> Table:
     excluded = np.sum([_excluded(each) for each in gauges], axis=0)
     share = ratio(ticks + 0 * confirmed, confirmed + excluded)
     share *= table.confirmed + table.excluded == confirmed + excluded
+    share = of_requests_alone(table, np.ones(share.shape), share)  # There the ticks are gone already.
     left = table.excluded - excluded * (1 - share)
     return replace(
         table,

@@ -26,6 +26,8 @@ HOLD_PARTS = 4
 MAX_EXCLUDED_SHARE = 0.25
 """A block with more of its measurements excluded did not run its arm, and counts as lost."""
 DEFAULT_HARM_SHARE = 0.01
+ABANDONED = "abandoned"
+"""A middleware records it as invalid where it could not see a caller hang up."""
 
 Stage = Literal["running", "planned_end", "other_end"]
 """`other_end` is a halt, or an end that was moved after results could be seen."""
@@ -219,6 +221,8 @@ class Series:
     `strays` and `carried` are what can be told from the seals that do not."""
     inferred: bool = False
     """Most of its values under treatment are zeros for a series that was absent."""
+    of_lookups: bool = False
+    """Its values are a cache's lookups, of which a request may make any number."""
 
     def first(self, pairs: int) -> "Series":
         return self._with(lambda array: array[:, : 2 * pairs], lambda merged: merged.first(pairs))
@@ -247,6 +251,7 @@ class Series:
             self.guard and Totals(*map(cut, self.guard)),
             self.parts and (self.parts[0]._with(cut, merged), self.parts[1]._with(cut, merged)),
             tuple(Totals(*map(cut, each)) for each in self.outlasting),
+            of_lookups=self.of_lookups,
         )
 
 
@@ -304,6 +309,10 @@ class Table:
     neighbours: tuple[Neighbour, ...] = ()
     unhealed: tuple[str, ...] = ()
     """Each harm that began under treatment and outlasted its suspension, as a clause."""
+    hides_hang_ups: bool = False
+    """`abandoned` guards without being listed, and some of its values were unknown."""
+    bystanders: Floats | None = None
+    """Measurements of the whole block that are no requests, and so in no other array. See `bystanders`."""
 
     @property
     def pairs(self) -> int:
@@ -388,6 +397,7 @@ class Table:
             unwatched=cut(self.unwatched),
             begun=self.begun and Begun(*(each[blocks] for each in self.begun)),
             late=cut(self.late),
+            bystanders=cut(self.bystanders),
             mixed=cut(self.mixed),
             outlasting=cut(self.outlasting),
             exclusion_causes=cut(self.exclusion_causes),

@@ -51,7 +51,7 @@ OF_THE_RUN = (
     "hang_ups",
     "absent_series",
     "unhealed",
-    "carry_over",
+    "untested",
     "rare_harm",
 )
 OF_THE_METRIC = (

@@ -8,9 +8,9 @@ from switchback.analysis.checks.blind_spots import blind_spots
 from switchback.analysis.checks.data_loss import BOUND_CHECKS, FLEET_CHECKS, DataLoss
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Look
 from switchback.analysis.estimates.measure import Measure
-from switchback.analysis.inputs.table import Table
+from switchback.analysis.inputs.table import ABANDONED, Table
 from switchback.analysis.report import ALL_LEFT_OUT, SHIPPABLE, MetricResult, Results
-from switchback.analysis.verdicts.checklist import PASSED, Case, could_not_see, decide
+from switchback.analysis.verdicts.checklist import OF_STATUS, PASSED, Case, could_not_see, decide
 from switchback.analysis.verdicts.forecast import needed_pairs, remedy_for, waiting_steps
 from switchback.analysis.verdicts.guardrails import as_guardrail, conclude
 from switchback.analysis.verdicts.losses import unless_explained
@@ -151,6 +151,8 @@ def _metric(
                 "Check that nodes are in these clusters (`switchback status`), and record a number named "
                 f"exactly {names}. `switchback blocks` counts what they sent, and what was excluded."
             )
+            if name == ABANDONED and measure.invalid.any():
+                step = "Make the middleware the outermost layer of the ASGI app, so that it sees a hang-up."
             blank = replace(blank, next_steps=(step,))
         reasons = (few, ALL_LEFT_OUT) if _all_left_out(measure.table) else (few,)
         mean = concluded(replace(blank, checks=trust.checks, reasons=reasons), trust.checks)
@@ -173,7 +175,7 @@ def _primary_quantile(
     trust = dataclasses.replace(trust, checks=tuple(c for c in trust.checks if c.name not in BOUND_CHECKS))
     row = quantile_result(measure, blank, q, look, trust)
     row, bounds = allowing_for_loss(loss, row)
-    if row.verdict in SHIPPABLE and all(check.status == "passed" for check in bounds):
+    if row.verdict in SHIPPABLE and not any(check.status in OF_STATUS for check in bounds):
         bounds += filter(None, [check_silenced_tail(measure, row, q, loss.hidden_in_treatment(loss))])
     row = replace(row, checks=(*trust.checks, *row.checks, *bounds))
     return concluded(replace(row, reasons=(), next_steps=()), row.checks) if bounds else row
