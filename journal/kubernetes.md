@@ -5,6 +5,8 @@
 With `--apply` and `--read` scripts, a Deployment worked only if `--apply` blocked on the rollout. One `kubectl apply` from Git was taken for a rollback,
 and lost every later treatment block. A crash loop showed nowhere, and nothing tied the washout to the time that a rollout takes.
 
+[The contract for targets](targets-contract.md) has since replaced how fields are written, and added when nothing serves.
+
 ## The client
 
 | Library | Verdict |

@@ -44,6 +44,8 @@ LONGEST = (
     "tests/agent/test_example.py",
     "tests/backup/test_s3.py::test_a_backup_needs_nothing",
     "tests/backup/test_s3.py::test_a_restore_s_retention",
+    "tests/contracts/targets/test_manual.py",
+    "tests/contracts/targets/test_targets.py::test_a_healthy_fleet",
     "tests/deploy/test_changes.py::test_running_servers_with_every_copy",
     "tests/deploy/test_changes.py::test_two_dead_servers",
     "tests/halting/test_a_hundred_experiments.py",

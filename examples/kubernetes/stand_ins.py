@@ -43,7 +43,8 @@ class Container:
         if not (key := variable.get("valueFrom", {}).get("configMapKeyRef")):
             return variable.get("value", "")
         namespace = self.pod["metadata"]["namespace"]
-        return self._plane.call(f"api/v1/namespaces/{namespace}/configmaps/{key['name']}")["data"][key["key"]]
+        data = self._plane.call(f"api/v1/namespaces/{namespace}/configmaps/{key['name']}")["data"]
+        return data.get(key["key"], "")
 
     def _await_port(self, output) -> None:
         with output:

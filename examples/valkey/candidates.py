@@ -43,7 +43,7 @@ clusters = {clusters}
 start = "now"
 block = "4s"
 washout = "2s"
-duration = "4m"
+duration = "{duration}"
 seed = {seed}
 primary = "hit"
 hold = "none"
@@ -93,7 +93,7 @@ def results_once(condition) -> dict:
     return results
 
 
-def run(folder: Path, seed: int, html: Path | None) -> dict:
+def run(folder: Path, seed: int, duration: str, html: Path | None) -> dict:
     os.environ.update(SWITCHBACK_CONFIG=str(folder / "install/client.toml"), SWITCHBACK_SPOOL=str(folder))
     with Processes(folder) as processes:
         processes.callback(command, "down", folder / "install")
@@ -110,7 +110,7 @@ def run(folder: Path, seed: int, html: Path | None) -> dict:
 
         arms = "\n".join(f'{name} = {{ policy = "{policy}" }}' for name, policy in POLICIES.items())
         (file := folder / "eviction.toml").write_text(
-            EXPERIMENT.format(clusters=CLUSTERS, seed=seed, arms=arms)
+            EXPERIMENT.format(clusters=CLUSTERS, seed=seed, duration=duration, arms=arms)
         )
         print(command("create", file), end="", file=sys.stderr)
         results_once(lambda results: results["ranking"]["blocks"] >= 2)
@@ -133,12 +133,13 @@ def run(folder: Path, seed: int, html: Path | None) -> dict:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--short", action="store_true", help="run for 2 minutes and not 4")
     parser.add_argument("--seed", type=int, default=8271)
     parser.add_argument("--html", type=Path, help="also write the report to this file")
     parser.add_argument("--json", action="store_true", help="print only JSON")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="valkey-") as folder:
-        report = run(Path(folder), options.seed, options.html)
+        report = run(Path(folder), options.seed, "2m" if options.short else "4m", options.html)
     if options.json:
         print(json.dumps(report, indent=2))
     else:

@@ -18,13 +18,16 @@ Having it send its usual word failed in 7 of 10 runs. That is a whole state, wit
 when it changes, so `halt` waited for a restore that had been made. This word is now dated 0, so the ledger takes only its `undone_us`. It is sent only if the dead agent had a twin,
 since its connection makes a lone successor hold control for a while.
 
-**Still open.** The restarted agent can inherit the twin's false rollback before that word comes. If the twin then leaves before it has set treatment again, control stands, and `status` says so.
-The ledger does not say when a rollback was seen, so lifting inherited ones would also undo a person's rollback of another experiment.
-`test_an_agent_does_not_inherit_a_rollback_that_was_a_watchdog_s_restore` is expected to fail.
+**What a restarted agent inherited.** It could inherit the twin's false rollback before the watchdog's word came. Lifting every inherited one would also undo a person's.
+So a state now says in which span a word would explain its rollbacks (`rollback_us`), and the next agent judges them as the first would have.
+
+**A rollback that nobody had read.** To a newcomer, one in the last `--poll` before its first reading looked like a flip that was yet to be made. It now sets no treatment
+until its twin has sent two states since that reading, since only the second is surely of a later reading. It sends none of its own meanwhile, which would replace the twin's in the ledger.
+It waits for at most two polls and 10 s, since a connection can outlive its agent. Not acting at all meanwhile was rejected: it would miss a rollback that it could see itself.
 
 To leave the target to the agent that stays was rejected: two that stop together would each leave it to the other, on treatment.
 
 **Cost.** An overlapping handover excludes `--timeout` and 2 s, where it took a moment. If the one that leaves cannot reach a server, its control stands as a rollback, and `status` says so.
-A slow target that prints no `converging` could hide the other's write, so its whole overlap is excluded. A rollback in the last `--poll` before the newcomer's first reading is known to nobody, and is still overwritten.
+A slow target that prints no `converging` could hide the other's write, so its whole overlap is excluded. A rollback that comes while no agent runs, or that the twin dies without reporting, still looks like a flip that is yet to be made.
 
 **Test.** `tests/agent/test_lost_track.py`, and the handovers in `tests/agent/test_vouching.py`.

@@ -10,10 +10,10 @@ import pytest
 from switchback.agent.targets.observer import Look, Observer
 from switchback.agent.targets.target import Reading, Usage
 from switchback.config import load_config
+from tests.agent.deployments import pair
 from tests.agent.rig import Agent, free_port, program
 from tests.agent.test_deployments import FAILS_OVER, app, begin, name, next_block
 from tests.agent.test_parts import S
-from tests.agent.test_sentinels import pair
 from tests.observe.asking import Api
 from tests.waiting import until
 

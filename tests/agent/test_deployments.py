@@ -13,35 +13,12 @@ import switchback
 from switchback.agent.targets.valkey.topology import parse_cluster_nodes
 from switchback.cli.client import Client
 from switchback.errors import NotFoundError
+from tests.agent.deployments import ask, cluster_server, join
 from tests.agent.rig import LFU, LRU, Agent, Cache, free_port, program
 from tests.waiting import alive, until
 
 FAILS_OVER = "sentinel down-after-milliseconds m 2000\nsentinel failover-timeout m 10000\n"
 """Sentinel gives a failover up if the replica is 0.1 s late, and by default tries again in six minutes."""
-
-
-def cluster_server(rig):
-    bus = free_port()
-    return Cache(
-        rig,
-        "cluster-enabled yes",
-        f"cluster-port {bus}",
-        f"cluster-config-file nodes-{bus}.conf",
-        "cluster-node-timeout 2000",
-        "enable-debug-command local",
-        "repl-diskless-sync-delay 0",
-    )
-
-
-def ask(cache, *command):
-    return cache.client.execute_command("CLUSTER", *command)
-
-
-def join(cache, others):
-    for other in others:
-        ask(cache, "MEET", "127.0.0.1", other.port, other.client.config_get("cluster-port")["cluster-port"])
-    until(lambda: all(ask(cache, "MYID") in ask(other, "NODES") for other in others))
-    until(lambda: all(ask(other, "MYID") in ask(cache, "NODES") for other in others))
 
 
 def name(cache):

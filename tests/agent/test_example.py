@@ -15,3 +15,10 @@ def test_lru_against_lfu_agrees_with_servers_that_never_flip():
     for estimate in report["estimates"].values():
         # Twice the interval, since a 95% one misses one time in twenty.
         assert abs(estimate["effect"] - estimate["truth"]) < estimate["high"] - estimate["low"], printed
+
+
+def test_the_best_of_three_policies_wins_and_ships_though_a_server_is_killed():
+    command = [sys.executable, ROOT / "examples/valkey/candidates.py", "--short", "--json"]
+    report = json.loads(printed := subprocess.check_output(command, text=True))
+    assert (report["winner"], report["verdict"]) == (report["true_winner"], "better"), printed
+    assert abs(report["effect"] - report["truth"][report["winner"]]) < 0.05, printed

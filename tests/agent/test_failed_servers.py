@@ -5,9 +5,10 @@ import subprocess
 import sys
 import time
 
+from tests.agent.deployments import ask
 from tests.agent.rig import LFU, Agent
 from tests.agent.test_cut_off_primary import IDLE_NODE
-from tests.agent.test_deployments import ask, name, servers
+from tests.agent.test_deployments import name, servers
 from tests.waiting import until
 
 __all__ = ["servers"]

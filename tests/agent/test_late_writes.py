@@ -9,10 +9,10 @@ from switchback.agent.targets.left_behind import LeftBehind
 from switchback.agent.targets.observer import Look, Observer
 from switchback.agent.targets.pending import PendingRestore
 from switchback.agent.targets.target import Reading, Usage
+from tests.agent.deployments import Sentinel
 from tests.agent.rig import LFU, LRU, Agent, Cache
 from tests.agent.test_halt_reach import POOLS, kill_with_its_watchdog
 from tests.agent.test_parts import S
-from tests.agent.test_sentinels import Sentinel
 from tests.waiting import until
 
 READ = "sh -c 'cat live.json; touch read'"

@@ -15,10 +15,10 @@ import switchback
 from switchback.agent.targets.observer import CRASH_US, Look, Observer
 from switchback.agent.targets.target import Reading, TargetDownError
 from switchback.agent.targets.valkey.server import DEFAULT_PARAMETERS, Valkey
+from tests.agent.deployments import Sentinel, pair
 from tests.agent.rig import LFU, LRU, Agent, Cache
 from tests.agent.test_halt_reach import POOLS, pool_size
 from tests.agent.test_parts import S, counted, witnessed
-from tests.agent.test_sentinels import Sentinel, pair
 from tests.waiting import strike, until
 
 TUNNEL = """
@@ -127,7 +127,7 @@ def test_a_stranger_at_the_seeds_address_is_not_followed_while_the_old_servers_m
     until(lambda: primary.policy() == LFU)
     seed.process.kill()
     seed.process.wait()
-    with mock.patch("tests.agent.test_sentinels.free_port", lambda: seed.port):
+    with mock.patch("tests.agent.deployments.free_port", lambda: seed.port):
         Sentinel(rig, other)
     strike(second.process, signal.SIGSTOP)
     until(lambda: "may still be serving" in agent.said() or other.policy() == LFU)

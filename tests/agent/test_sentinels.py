@@ -1,39 +1,14 @@
 """One server is one source, and is driven for as long as it may serve, whatever one Sentinel says of it."""
 
-import subprocess
 import time
 
 import pytest
-import redis
 
 from switchback.agent.targets.valkey.topology import parse_cluster_nodes
-from tests.agent.rig import LFU, LRU, Agent, Cache, free_port, program
+from tests.agent.deployments import Sentinel, pair
+from tests.agent.rig import LFU, LRU, Agent
 from tests.agent.test_halt_reach import kill_with_its_watchdog
 from tests.waiting import until
-
-
-class Sentinel:
-    def __init__(self, rig, primary, *lines):
-        self.port = free_port()
-        self.url = f"valkey://127.0.0.1:{self.port}"
-        own = f"sentinel monitor m 127.0.0.1 {primary.port} 2", "sentinel down-after-milliseconds m 1000"
-        (file := rig.folder / f"sentinel-{self.port}.conf").write_text(
-            "\n".join(["bind 127.0.0.1", f"port {self.port}", *own, *lines, ""])
-        )
-        self.process = rig.start(program("valkey-server"), file, "--sentinel", stdout=subprocess.DEVNULL)
-
-    def replicas(self):
-        try:
-            return redis.Redis("127.0.0.1", self.port, protocol=2).sentinel_slaves("m")
-        except redis.ConnectionError:
-            return []
-
-
-def pair(rig, *lines):
-    primary = Cache(rig, "repl-diskless-sync-delay 0", *lines)
-    replica = Cache(rig, f"replicaof 127.0.0.1 {primary.port}", *lines)
-    until(lambda: replica.client.info("replication")["master_link_status"] == "up")
-    return primary, replica
 
 
 @pytest.mark.parametrize("others", [0, 2])

@@ -215,18 +215,17 @@ def test_a_forked_worker_that_never_uses_the_node_serves_each_block_s_arm(rig, c
         os.kill(int((rig.folder / "pid").read_text()), signal.SIGKILL)
 
 
-@pytest.mark.parametrize("fault", ["frozen", "refusing"])
-def test_halt_fails_until_a_live_node_has_confirmed_control(rig, cache, fault):
+def test_halt_fails_until_a_frozen_node_has_confirmed_control(rig, cache):
     process = cache.start()
     assert rig.create(arms=SECOND, metrics=("pool",)) == "a"
     until(lambda: cache["pool"] == 16)
-    cache.refuse(True) if fault == "refusing" else strike(process, signal.SIGSTOP)
+    strike(process, signal.SIGSTOP)
 
     halted = rig.cli("halt", "e", "--json", check=False)
     named = [(each["kind"], each["name"]) for each in json.loads(halted.stdout)["exposures"]]
     assert (halted.returncode, named) == (1, [("on_flip", "cache")])
 
-    cache.refuse(False) if fault == "refusing" else process.send_signal(signal.SIGCONT)
+    process.send_signal(signal.SIGCONT)
     until(lambda: rig.cli("halt", "e", check=False).returncode == 0)
     assert cache["pool"] == 4
 

@@ -106,6 +106,17 @@ async def test_an_agent_that_stops_does_not_vouch_for_the_old_value():
     assert not await agent.run(3)
 
 
+async def test_a_change_that_no_process_is_there_to_serve_is_neither_vouched_for_nor_stuck():
+    agent, why = Driven(pool := Pool(CONTROL, takes_s=15), None), ""
+    pool.read = lambda _: Pool.read(pool).unless_unserved(why)
+    await agent.run(3)
+    why = "it has no replicas"
+    assert not await agent.run(200) and why in agent.observer.state.detail
+    why = ""
+    assert await agent.run(3)
+    assert len(pool.changes) == 2 and not agent.stream.spool.note_deaths.called
+
+
 def hear(agent, undone_us, is_shared=False):
     agent.grant.cache, agent.grant.name_is_shared = CacheState(0, undone_us=undone_us), is_shared
 

@@ -50,6 +50,14 @@ class Shop:
         path = self.path(manifest["kind"], manifest["metadata"]["name"])
         self.plane.call(path, manifest, kind="apply", fieldManager=manager, force=force)
 
+    def helm(self, manifests, *options):
+        """Helm 4 applies on the server, and forces no conflict."""
+        (chart := self.plane.folder / self.namespace / "templates").mkdir(parents=True, exist_ok=True)
+        (chart.parent / "Chart.yaml").write_text("apiVersion: v2\nname: fares\nversion: 1.0.0\n")
+        (chart / "all.yaml").write_text("\n---\n".join(map(json.dumps, manifests)))
+        done = self.plane.helm("upgrade", "--install", "fares", chart.parent, "-n", self.namespace, *options)
+        assert done.returncode == 0, done.stderr
+
     def deploy(self, manifest=None):
         self.sync(manifest := manifest or workload())
         until(lambda: len(self.pools()) == manifest["spec"]["replicas"])

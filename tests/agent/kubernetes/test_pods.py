@@ -3,6 +3,7 @@
 import pytest
 
 from switchback.agent.targets.kubernetes.names import Ref
+from switchback.agent.targets.kubernetes.objects import Autoscaler
 from switchback.agent.targets.kubernetes.pods import Pods, pod_of
 from switchback.agent.targets.kubernetes.readers import reads
 
@@ -79,3 +80,13 @@ def test_each_way_to_read_a_key(container, volume, is_read):
         spec = {"containers": [], kind: [container], "volumes": [{"name": "v", **volume}]}
         made = pod_of({"metadata": {"uid": "", "name": "", "creationTimestamp": ""}, "spec": spec})
         assert reads({"spec": spec}, "fares", "POOL") == reads(made.made_from, "fares", "POOL") == is_read
+
+
+def test_an_autoscaler_that_calls_itself_active_may_not_be_reading_the_driven_metric():
+    read = [{"type": "Resource", "resource": {"name": "cpu"}}, {"type": ""}]
+    whole = {"status": {"conditions": [{"type": "ScalingActive", "status": "True"}], "currentMetrics": read}}
+    for field, why in (
+        ("target.cpu", ""),
+        ("target.queue", "hpa/fares cannot read the metric of target.queue"),
+    ):
+        assert Autoscaler(None, Ref("hpa", "fares"), {"a": field}, ())._why_unused(whole, []) == why

@@ -15,7 +15,7 @@ WORKLOADS = DEPLOYMENT, STATEFUL_SET
 UNSET = "(unset)"
 """How a field reads that has no value of its own, such as a variable with `valueFrom`."""
 
-_KINDS = {
+KINDS = {
     AUTOSCALER: r"hpa|horizontalpodautoscalers?(\.autoscaling)?",
     CONFIG_MAP: r"cm|configmaps?",
     DEPLOYMENT: r"deploy|deployments?(\.apps)?",
@@ -77,10 +77,10 @@ def text_of(value: Any) -> str:
 
 def parse_ref(text: str) -> Ref:
     given, _, name = text.partition("/")
-    kind = next((kind for kind, pattern in _KINDS.items() if re.fullmatch(pattern, given.lower())), None)
+    kind = next((kind for kind, pattern in KINDS.items() if re.fullmatch(pattern, given.lower())), None)
     if not (kind and re.fullmatch(r"[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?", name)):
         raise InputError(
-            f"{text[:80]!r} is not KIND/NAME, such as deployment/fares. The kinds are {', '.join(_KINDS)}."
+            f"{text[:80]!r} is not KIND/NAME, such as deployment/fares. The kinds are {', '.join(KINDS)}."
         )
     return Ref(kind, name)
 
