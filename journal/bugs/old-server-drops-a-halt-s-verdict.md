@@ -1,4 +1,4 @@
-# An old server's write drops a halt's verdict (open)
+# An old server's write drops a halt's verdict
 
 **Found by** a model reviewer of the manual.
 
@@ -7,6 +7,7 @@ It was not run on real old servers. By 0.6.0's code, only a `set-aside` through 
 
 **Cause.** Those releases drop the fields that they do not know.
 
-**Fix.** None yet, and none was built. A new format would make an old server stop serving the halted experiment's grants. A second key would have to go into backups too.
+**Fix.** A history with a halting verdict is stored in format 2, which those releases refuse. Only a server that has moved on judges, and by then no old one owns a shard, so no grant is lost.
+A second key would have had to go into backups too. A verdict that 0.7.0 stored keeps format 1, which is safe among programs that are one release old at most.
 
-**Test.** `test_a_halt_s_verdict_outlasts_an_old_server_s_write` is expected to fail.
+**Test.** `test_a_halt_s_verdict_outlasts_an_old_server_s_write`.

@@ -1,4 +1,4 @@
-"""A server of an earlier release rewrites a history, as for `set-aside`, without the fields that are new."""
+"""A server of an earlier release would rewrite a history, as for `set-aside`, without its new fields."""
 
 import json
 
@@ -6,25 +6,22 @@ import pytest
 
 from switchback.schedule.versions import HaltingVerdict
 from switchback.server.catalog.catalog import EXPERIMENTS
-from switchback.server.catalog.restore_state import CATALOG
 from tests.server.test_time_under_faults import serving
 from verification.simulation.loop import simulated
 
+READ_BY_EARLIER_RELEASES = 1
+"""Up to 0.7.0, a server uses no history of another format, so it rewrites none."""
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The verdict is only in the history.")
-@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+
+@pytest.mark.parametrize(
+    "verdict", [HaltingVerdict(verdict="worse", finding="", end_block=2, withheld=True), None]
+)
 @simulated
-async def test_a_halt_s_verdict_outlasts_an_old_server_s_write(release):
+async def test_a_halt_s_verdict_outlasts_an_old_server_s_write(verdict):
+    """Any other halt may come in the middle of an upgrade, and must reach the old servers."""
     server = (await serving(1)).install.machines["s1"].server
-    catalog, verdict = (
-        server.core.catalog,
-        HaltingVerdict(verdict="worse", finding="", end_block=2, withheld=True),
-    )
-    stored = json.loads((await server.process.spawn(catalog.halt("alpha", verdict=verdict))).encode())
-    del stored["halting_verdict"]["withheld"]
-    if release == "0.5.0":
-        del stored["halting_verdict"]
-    put = {EXPERIMENTS + "alpha": json.dumps(stored).encode(), CATALOG: b""}
-    await server.process.spawn(server.meta.transact(put=put))
-    await server.process.spawn(catalog.read())
-    assert catalog.history("alpha").halting_verdict == verdict
+    await server.process.spawn(server.core.catalog.halt("alpha", verdict=verdict))
+    read = await server.process.spawn(server.meta.transact(read=[EXPERIMENTS + "alpha"]))
+    stored = json.loads(read.entries[EXPERIMENTS + "alpha"].value)
+    assert (stored["format"] == READ_BY_EARLIER_RELEASES) == (verdict is None)
+    assert server.core.catalog.history("alpha").halting_verdict == verdict

@@ -23,7 +23,7 @@ from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import check_counters, check_sealing_rate, refuse, with_like_arms
 from switchback.schedule.screen import Step
 from switchback.schedule.versions import (
-    PAUSED_FORMAT,
+    GUARDED_FORMAT,
     Gap,
     GapCause,
     HaltingVerdict,
@@ -180,6 +180,7 @@ def halt(
         stopped_us=stopped_us,
         trip=trip,
         halting_verdict=verdict,
+        format=GUARDED_FORMAT if verdict else history.format,
     )
 
 
@@ -191,7 +192,7 @@ def pause(history: History, new: Pause, now_us: int) -> History:
     kept = [*history.pauses, msgspec.structs.replace(new, stored_us=now_us)]
     while len(msgspec.json.encode(kept)) > MAX_PAUSES_BYTES and any(each.until_us for each in kept):
         kept.remove(next(each for each in kept if each.until_us))
-    return msgspec.structs.replace(history, pauses=tuple(kept), format=PAUSED_FORMAT)
+    return msgspec.structs.replace(history, pauses=tuple(kept), format=GUARDED_FORMAT)
 
 
 def without_spent_pauses(history: History, now_us: int) -> History:
@@ -349,7 +350,7 @@ def resume(
         loss=None,
         horizon=horizon,
         pauses=(*stopped.pauses, ended),
-        format=PAUSED_FORMAT,
+        format=GUARDED_FORMAT,
     )
     first_unsealed = dict.fromkeys(running.clusters(), stopped.blocks) | loss.first_blocks
     return _admitted(histories, with_gap(running, first_unsealed, "restore", now_us, author), now_us)[0]

@@ -26,9 +26,9 @@ from switchback.wire.stamp import Arm
 from switchback.wire.stops import RESTORED
 
 FORMAT = 1
-PAUSED_FORMAT = 2
-"""Of a history that has had a pause. A server of 0.7.0 would drop that in its next write, so it must not
-read one."""
+GUARDED_FORMAT = 2
+"""Of a history that has had a pause, or was halted on its verdict. An earlier release could drop those in its
+next write, so it must not read one. Neither is stored until the servers have moved on from that release."""
 PLAIN_BYTES = 1_000_000
 """A larger history is stored compressed, since one transaction must hold it. An edit may fill this, and
 suspensions and a restore then add to it, mostly with names that it has already."""
@@ -383,7 +383,7 @@ def decode_history(data: bytes) -> History:
         history = msgspec.json.decode(plain, type=History)
     except (msgspec.DecodeError, UnicodeDecodeError, zstandard.ZstdError) as error:
         raise FormatError(f"its history cannot be read: {error}") from error
-    if history.format not in (FORMAT, PAUSED_FORMAT):
+    if history.format not in (FORMAT, GUARDED_FORMAT):
         raise FormatError(f"its history has format {history.format}, which needs a newer release")
     if not history.versions or history.versions[0].first_block != 0:
         raise FormatError("its history has no first version")
