@@ -21,7 +21,7 @@ import msgspec
 from switchback.config import CONFIG_VARIABLE, ClientConfig, load_config
 from switchback.deploy.claims import check_config_is_no_copy
 from switchback.errors import FormatError, InputError, NotFoundError, SwitchbackError, UnavailableError
-from switchback.http_client import NotSentError
+from switchback.http_client import CATCHING_UP, NotSentError
 from switchback.http_client.blocking import request
 from switchback.wire.limits import NAME_PATTERN
 
@@ -30,6 +30,10 @@ FIRST_CONNECT_TIMEOUT_S = 0.5
 MAX_CONNECT_TIMEOUT_S = 4.0
 RETRY_PAUSE_S = 0.25
 URGENT_GAP_S = 0.02
+CATCHING_UP_PATIENCE = 8
+"""A server that says it is still at work on the answer is given so many times the patience."""
+_START_THEM = "Start them; on one machine, run `switchback up DIR`."
+_TRY_AGAIN = "Try again, or see `switchback status` for what is wrong."
 
 T = TypeVar("T")
 _Reply = tuple[str, tuple[int, bytes] | Exception]
@@ -144,23 +148,31 @@ class Client:
         deadline = time.monotonic() + self.patience_s
         connect_timeout_s, sent = FIRST_CONNECT_TIMEOUT_S, False
         answers: dict[str, bytes] = {}
+        at_work: set[str] = set()
 
         def ask(server: str) -> _Reply:
             try:
                 with self._request(server, method, path, body, token, connect_timeout_s) as response:
+                    if response.getheader(CATCHING_UP):
+                        at_work.add(server)
                     return server, (response.status, response.read())
             except Exception as error:  # It may be in a thread, so the caller raises it.
                 return server, error
 
         while True:
             problems: dict[str, object] = {}
+            unreached: set[str] = set()
             began_s = time.monotonic()
+            at_work.clear()
             for server, reply in (_overlapping if urgent else map)(ask, self._servers):
                 if isinstance(reply, Exception):
                     if not isinstance(reply, UnavailableError):
                         raise reply
                     problems[server] = reply.__cause__
-                    sent |= not isinstance(reply, NotSentError)
+                    if isinstance(reply, NotSentError):
+                        unreached.add(server)
+                    else:
+                        sent = True
                     continue
                 status, answer = reply
                 if status != 503:
@@ -175,10 +187,12 @@ class Client:
             if not sent:
                 # Beyond its timeouts for connecting and shaking hands, it was this machine that stood still.
                 deadline += max(0, time.monotonic() - began_s - 2 * connect_timeout_s * len(self._servers))
-            if time.monotonic() >= deadline:
+            if time.monotonic() >= deadline + bool(at_work) * (CATCHING_UP_PATIENCE - 1) * self.patience_s:
                 doubt = "\nThe change may have been made. Check before you rely on either outcome."
+                are_down = unreached == problems.keys()
                 raise NoServerError(
-                    "No server could answer. Start them; on one machine, run `switchback up DIR`."
+                    "No server could answer. "
+                    + (_START_THEM if are_down else _TRY_AGAIN)
                     + _listed(problems)
                     + (doubt if sent and method != "GET" else ""),
                     answers,

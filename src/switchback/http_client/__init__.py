@@ -6,6 +6,10 @@ UnavailableError when no answer comes. Commands use the blocking one, which is m
 
 from switchback.errors import UnavailableError
 
+CATCHING_UP = "Switchback-Catching-Up"
+"""A header of a 503, since a body may be compressed or absent. The work goes on, so a command asks again,
+and another server does not begin the same."""
+
 
 class NotSentError(UnavailableError):
     """No connection was made, so the request had no effect."""

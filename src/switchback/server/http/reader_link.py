@@ -23,7 +23,7 @@ from yarl import URL
 
 from switchback.api.status import Concern
 from switchback.errors import UnavailableError
-from switchback.http_client import authorization
+from switchback.http_client import CATCHING_UP, authorization
 from switchback.http_client.pooled import HttpClient
 from switchback.schedule.versions import History
 from switchback.segments.replicated.https import ROOT
@@ -32,7 +32,7 @@ from switchback.server.http.base import Failure, public
 from switchback.server.http.questions import Question, Questions
 from switchback.server.placement.heartbeat import Member
 from switchback.server.results.briefs import Basis, Judged
-from switchback.server.results.outliving import CATCHING_UP, outliving
+from switchback.server.results.outliving import outliving
 
 T = TypeVar("T")
 

@@ -5,11 +5,9 @@ from collections.abc import Coroutine
 from typing import Any, TypeVar
 
 from switchback.errors import UnavailableError
+from switchback.http_client import CATCHING_UP
 
 T = TypeVar("T")
-
-CATCHING_UP = "Switchback-Catching-Up"
-"""A header, since a body may be compressed or absent. It tells a server not to begin the same work."""
 
 
 class CatchingUpError(UnavailableError):
