@@ -113,7 +113,15 @@ class Core:
         return "" if self.healthy else "it lacks the metadata store or fleet time"
 
     def faults(self) -> list[str]:
-        return [fault for _, shard in sorted(self.shards.items()) if (fault := shard.recent_fault())]
+        shards = [shard for _, shard in sorted(self.shards.items())]
+        faults = [each.recent_fault() for each in shards] + [
+            each.held.advice() for each in shards if each.held
+        ]
+        if self.membership.has_expired(self._now()):
+            faults.append(
+                f"The certificate of {self.membership.name} has expired, so no node can call it. Renew it."
+            )
+        return list(filter(None, faults))
 
     def denials(self) -> list[Denial]:
         """Of nodes, by this process's doors."""
