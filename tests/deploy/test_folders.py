@@ -136,7 +136,7 @@ def test_a_backup_by_an_earlier_release_is_told_to_upgrade(one_server, reads_for
         Client().get("/v1/backup/snapshot", reads_format=reads_format)
 
 
-def test_an_install_that_starts_again_empty_outranks_the_grants_of_the_one_before(one_server):
+def test_an_install_that_starts_again_empty_outranks_the_grants_of_the_one_before(one_server, cli):
     def revision():
         return Client().get("/v1/backup/snapshot", reads_format=LATEST_FORMAT)["revision"]
 
@@ -146,7 +146,7 @@ def test_an_install_that_starts_again_empty_outranks_the_grants_of_the_one_befor
     shutil.rmtree(one_server.data("s1") / "server")
     one_server.bundle("s1").had_data_file.unlink()
     one_server.up()
-    Client().post("/v1/init", {})
+    cli("init")
     assert revision() > last
 
 

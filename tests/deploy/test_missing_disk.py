@@ -11,10 +11,12 @@ from datetime import UTC, datetime
 import pytest
 
 import switchback
+from switchback.api.credentials import ID_DIGITS, Initialized, token_hash
 from switchback.cli.client import Client
+from switchback.deploy.initializing import INIT_PATH, initialize
 from switchback.deploy.ports import free_ports
 from switchback.deploy.remote import fetch
-from switchback.errors import InputError
+from switchback.errors import InputError, UnavailableError
 from tests.creating import TOO_LATE
 from tests.waiting import until
 
@@ -170,6 +172,42 @@ def is_empty(install):
     return any("This install is empty" in p for p in Client(install.config).get("/v1/status")["problems"])
 
 
+def test_an_emptied_install_refuses_a_first_token_that_was_rotated(install, cli, container):
+    first = install.config
+    with container():
+        cli("init")
+        assert install.config == first and Client(first).get("/v1/credentials")
+        cli("credentials", "rotate", token_hash(first.admin_token)[:ID_DIGITS], "--grace", "0s")
+    with container():
+        with pytest.raises(InputError, match="Only servers"):
+            Client(first).post(INIT_PATH, {})
+        with pytest.raises(InputError, match="is empty"):
+            Client(first).post("/v1/credentials", {"role": "admin", "sha256": token_hash("usurper")})
+        assert "tokens are new" in cli("init").stdout
+        for token in first.admin_token, first.reader_token:
+            with pytest.raises(InputError, match="revoked"):
+                Client(first).call("GET", "/v1/status", token=token)
+        second = install.config
+        assert "tokens are new" not in cli("init").stdout and install.config == second
+        assert not is_empty(install) and Client(second).call("GET", "/v1/status", token=second.reader_token)
+
+
+def test_new_tokens_outlast_an_answer_that_is_lost(install, cli):
+    def ask(body):
+        asked.append(body.new_tokens)
+        if len(asked) == 1:
+            raise UnavailableError("no answer")
+        return Initialized(True)
+
+    cli("bundle", install.folder, "a=127.0.0.1")
+    (install.folder / "uninitialized").write_bytes(b"")  # As `bundle` of 0.6.0 left it.
+    asked = []
+    with pytest.raises(UnavailableError):
+        initialize(install.folder, [install.config_path], ask)
+    assert initialize(install.folder, [install.config_path], ask)
+    assert asked[0] == asked[1] and asked[0]["admin"] == token_hash(install.config.admin_token)
+
+
 def test_only_init_opens_an_install_that_bundle_made(install, cli, container):
     with container():
         assert "switchback init" in cli("wait", install.folder).stdout
@@ -185,9 +223,8 @@ def test_only_init_opens_an_install_that_bundle_made(install, cli, container):
 def test_an_install_that_was_initialized_from_elsewhere_is_not_opened_again_by_its_folder(
     install, cli, container, command
 ):
-    (install.folder / "uninitialized").touch()  # As `bundle` of 0.6.0 left it.
     with container():
-        Client(install.config).post("/v1/init", {})
+        cli("init", shutil.copytree(install.folder, install.folder.with_name("elsewhere")))
     with container():
         cli(command, *[install.folder] * (command == "wait"), check=False)
         assert is_empty(install)

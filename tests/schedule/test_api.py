@@ -10,7 +10,7 @@ from aiohttp.test_utils import TestClient, TestServer
 from switchback.api.credentials import token_hash
 from switchback.server.http import base
 from tests.schedule.served import FIRST_TOKENS, SERVER_TOKEN, TOKENS, application
-from tests.schedule.world import S, Store, experiment
+from tests.schedule.world import S, experiment
 
 ADMIN, NODE = FIRST_TOKENS["admin"][:12], FIRST_TOKENS["node"][:12]
 
@@ -166,18 +166,6 @@ async def test_a_rotated_token_works_until_its_grace_ends(world, ask):
     assert catalog.access.admit(TOKENS["node"], "a") and catalog.access.admit("new", "a")
     world.now_us += 30 * S
     assert not catalog.access.admit(TOKENS["node"], "a") and catalog.access.admit("new", "a")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The rotation was only on the lost disks.")
-async def test_an_emptied_install_refuses_a_first_token_that_was_rotated(world, ask):
-    await ask(f"/v1/credentials/{ADMIN}/rotate", {"sha256": token_hash("new"), "grace_us": 0})
-    world.now_us += S
-    await (catalog := world.server(FIRST_TOKENS)).refresh()
-    if catalog.access.identify(TOKENS["admin"]):
-        pytest.fail("It was not rotated.")
-    world.store = Store()
-    await (emptied := world.server(FIRST_TOKENS)).refresh()
-    assert not emptied.access.identify(TOKENS["admin"])
 
 
 async def test_a_revoked_token_ends_everywhere_and_for_good(world, servers):

@@ -30,3 +30,12 @@ class CredentialView(msgspec.Struct, frozen=True):
     label: str
     created_us: int
     expires_us: int | None
+
+
+class Initialization(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    new_tokens: dict[Role, TokenHash] = {}
+    """In place of the first ones of these roles."""
+
+
+class Initialized(msgspec.Struct, frozen=True):
+    has_new_tokens: bool

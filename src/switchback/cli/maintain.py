@@ -1,22 +1,27 @@
 """Commands that change a running install's servers and secrets."""
 
+import os
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import click
 
+from switchback.api.credentials import Initialized
 from switchback.api.status import Status
 from switchback.cli.client import Client
 from switchback.cli.options import FOLDER, install_folder
 from switchback.cli.output import clean, note, say
 from switchback.clock import SECOND_US
+from switchback.config import CONFIG_VARIABLE
 from switchback.deploy import readiness, removal, rotation
 from switchback.deploy.bundle import Bundle
 from switchback.deploy.etcd import recovery
 from switchback.deploy.faults import unseated
-from switchback.deploy.initializing import INIT_PATH
+from switchback.deploy.initializing import INIT_PATH, initialize
 from switchback.deploy.install import Install
-from switchback.errors import SwitchbackError, UnavailableError
+from switchback.deploy.kubernetes import FORWARDED_CONFIG
+from switchback.errors import InputError, SwitchbackError, UnavailableError
 from switchback.schedule.durations import parse_duration_us
 from switchback.wording.format import listed, size
 
@@ -62,13 +67,25 @@ def _status_of(install: Install) -> Status | None:
 
 
 @click.command()
-def init() -> None:
+@click.argument("folder", metavar="[DIR]", type=FOLDER, required=False)
+def init(folder: Path | None) -> None:
     """Open an empty install to nodes. What they had spooled for an earlier one's experiments is discarded.
 
-    Run it once for a new install, unless `up` made it.
+    Run it once for a new install, unless `up` made it. If the install has been open before, this replaces the
+    admin's and the reader's tokens in DIR/client.toml. DIR is by default that of your client configuration.
     """
-    Client().post(INIT_PATH, {})
+    client = Client()
+    install = Install(folder or Path(os.environ[CONFIG_VARIABLE]).resolve().parent)
+    if not install.manifest_file.exists():
+        raise InputError(
+            f"{install.folder} has no install.toml. Name the install's folder: `switchback init DIR`."
+        )
+    ask = partial(client.call, "POST", INIT_PATH, type=Initialized, token=install.manifest().server_token)
+    has_new_tokens = initialize(install.folder, (install.config_path, install.folder / FORWARDED_CONFIG), ask)
     say("The install is initialized.")
+    if has_new_tokens:
+        say(f"Its admin and reader tokens are new, and are in {clean(install.config_path)}.")
+        say("The first node token works. If you had revoked that, do so again.")
 
 
 @click.command()

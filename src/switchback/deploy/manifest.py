@@ -12,7 +12,7 @@ from switchback.api.credentials import new_token, token_hash
 from switchback.config import ClientConfig, install_key, load_config, with_notes
 from switchback.deploy.bundle import OWN_AUTHORITY, Bundle, Machine, Server
 from switchback.deploy.certificates import Identity, issue, new_authority
-from switchback.deploy.initializing import UNINITIALIZED
+from switchback.deploy.initializing import NEVER_OPENED, UNINITIALIZED
 from switchback.deploy.zones import check_zones, seated
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError
@@ -114,8 +114,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     def save(self, folder: Path) -> None:
         """Write the manifest, then all that follows from it. Saving again repairs a lost bundle."""
-        if self.local and not (folder / "install.toml").exists():
-            write_secret(folder / UNINITIALIZED, b"")
+        if not (folder / "install.toml").exists():
+            write_secret(folder / UNINITIALIZED, NEVER_OPENED)
         write_secret(folder / "install.toml", msgspec.toml.encode(self))
         for server in self.servers:
             self._save_bundle(Bundle(folder / "servers" / server.name), server)

@@ -293,11 +293,12 @@ class Catalog:
             first = first_credentials(self._first_tokens, asked.middle_us if asked else 0)
             await self._transact(_credential_puts(first))
 
-    async def initialize(self, revisions_before: int) -> None:
+    async def initialize(self, revisions_before: int, credentials: Sequence[Credential] = ()) -> None:
         """Open an empty install, at an operator's word. Nodes may still hold grants of an earlier one."""
         await self.read()
         while self.restoration == Restoration():
-            await self._write_restoration(Restoration(done=True, revisions_before=revisions_before))
+            opening = restoration_puts(Restoration(done=True, revisions_before=revisions_before))
+            await self._write_whole(opening | _credential_puts(credentials))
         self.check_restored()
 
     async def create(

@@ -231,6 +231,17 @@ class Access:
             raise InputError(f"{old.id} was already rotated or revoked. Issue a new credential instead.")
         return [new, msgspec.structs.replace(old, expires_us=now_us + grace_us, revoked=grace_us == 0)]
 
+    def replace_first(self, tokens: Mapping[Role, str], now_us: int) -> list[Credential]:
+        """Of an empty install, which has only those."""
+        first = (each for each in self.credentials.values() if each.role in tokens)
+        return [
+            *(msgspec.structs.replace(each, revoked=True) for each in first),
+            *(
+                Credential(sha256=sha256, role=role, label="init", created_us=now_us)
+                for role, sha256 in tokens.items()
+            ),
+        ]
+
     def revoke(self, credential_id: str) -> list[Credential]:
         old = self.find(credential_id)
         if old.revoked:

@@ -1,33 +1,32 @@
-"""The route behind `switchback init`."""
+"""The route behind `switchback init`. It takes the servers' token, so a leaked admin's opens nothing."""
 
 import logging
 
-import msgspec
 from aiohttp import web
 
+from switchback.api.credentials import Initialization, Initialized
 from switchback.clock import Clock
 from switchback.errors import InputError
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.restore_state import UNFINISHED
-from switchback.server.http.base import caller
-from switchback.server.http.routes import post
+from switchback.server.http.base import read_json
+from switchback.service.http import json_response
 
 log = logging.getLogger(__name__)
 
 
-class Initialization(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    pass
-
-
 def routes(catalog: Catalog, clock: Clock, awaits_restore: bool) -> list[web.RouteDef]:
-    async def initialize(request: web.Request, body: Initialization) -> Initialization:
+    async def initialize(request: web.Request) -> web.Response:
         """Open an empty install to nodes and changes. One that is open already stays as it is."""
+        new_tokens, access = (await read_json(request, Initialization)).new_tokens, catalog.access
         await catalog.read()
         if not catalog.restoration.done:
             if awaits_restore:
                 raise InputError(UNFINISHED)
-            await catalog.initialize(clock.wall_us())  # No store makes a revision each microsecond.
-            log.info("%s initialized the install", caller(request).id)
-        return body
+            now_us = clock.wall_us()  # No store makes a revision each microsecond.
+            await catalog.initialize(now_us, access.replace_first(new_tokens, now_us))
+            log.info("the install was initialized")
+        known = {each.sha256 for each in access.credentials.values()}
+        return json_response(Initialized(bool(new_tokens) and known.issuperset(new_tokens.values())))
 
-    return [post("/v1/init", initialize)]
+    return [web.post("/peer/init", initialize)]
