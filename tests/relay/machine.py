@@ -91,6 +91,8 @@ class Machine:
 
     def stop_relay(self, number=signal.SIGTERM):
         strike(self.relay, number)
+        if number != signal.SIGSTOP:
+            self.relay.wait(PATIENT_S)
 
     def driver(self, prefix=()):
         return Driver(self.start(*prefix, *self._command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))

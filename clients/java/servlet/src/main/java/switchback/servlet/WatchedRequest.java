@@ -8,6 +8,7 @@ import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
 import switchback.Visit;
 
 /** A request whose visit ends when its filters return, or if it has gone asynchronous, when it completes. */
@@ -72,9 +73,14 @@ final class WatchedRequest extends HttpServletRequestWrapper implements AsyncLis
         }
     }
 
+    /** The container may tell of a write that has failed before the thread that made it can. */
     @Override
     public void onError(AsyncEvent event) {
-        visit.fail();
+        if (event.getThrowable() instanceof IOException) {
+            response.noteHangUp();
+        } else {
+            visit.fail();
+        }
     }
 
     @Override

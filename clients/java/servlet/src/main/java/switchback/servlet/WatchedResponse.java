@@ -150,9 +150,9 @@ final class WatchedResponse extends HttpServletResponseWrapper {
     }
 
     /** A client that has had every byte may leave. */
-    private void noteHangUp() {
+    void noteHangUp() {
         if (declaredBytes < 0 || sentBytes < declaredBytes) {
-            visit.status(getStatus()).abandon();
+            visit.abandon();
         }
     }
 
