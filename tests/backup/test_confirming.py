@@ -35,10 +35,11 @@ async def test_an_edit_that_reached_no_pack_is_not_confirmed(path, fault):
 
 
 @failing_disks
+@pytest.mark.parametrize("path", ["/v1/experiments/{name}/halt", "/v1/pause", "/v1/alertmanager"])
 @simulated
-async def test_a_halt_waits_for_no_pack(fault):
-    async with asyncio.timeout(0.5):
-        assert (await answer_to("/v1/experiments/{name}/halt", fault)).status == 200
+async def test_a_halt_waits_for_no_pack(path, fault):
+    async with asyncio.timeout(0.001):
+        assert (await answer_to(path, fault)).status == 200
 
 
 @pytest.mark.parametrize(("path", "repeats"), [("", False), ("/{id}/rotate", False), ("/{id}/revoke", True)])

@@ -11,8 +11,12 @@ from switchback.backup import lost_chapters
 from switchback.backup.give_up import give_up_in
 from switchback.backup.rebuild import from_packs
 from switchback.log import chain
+from switchback.log.retention import RETENTION, policy_in
 from switchback.segments.expiry import Expiry
 from switchback.server.catalog.restore_state import RESTORE, Restoration, restoration_in
+from switchback.server.results.reader import Reader
+from switchback.server.scans.export import export
+from switchback.server.scans.scan import Scan
 from tests.simulation.test_give_up import read_seals
 from tests.simulation.test_lossy_rebuilds import rebuilt, running
 from verification.simulation.loop import simulated
@@ -105,6 +109,40 @@ async def test_giving_up_a_link_and_the_raw_packs_keeps_the_seals_of_the_link_be
     assert intact and intact <= (await read_seals(world)).keys()
 
 
+@simulated
+async def test_sound_blocks_are_exported_though_the_newest_chapter_is_lost(monkeypatch):
+    async def exported(store, head):
+        expiry = policy_in(await server.meta.transact(read=[RETENTION])).expiry
+        digests = {block: seal.digest() for (_, block), seal in seals.items()}
+        scan = Scan("export", world.histories()[0], "a", head, 0, digests, {}, expiry, end_block=len(seals))
+        return [event async for event in export(store, scan)][-1]
+
+    monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 5)
+    world, _ = await running(1)
+    await world.all_close()
+    seals = await read_seals(world)
+    await given_up(world, head_of(world).checkpoint.chapter)
+    server = world.install.machines["s1"].server
+    done = await read(world, exported, head_of(world))
+    assert (done.blocks, done.expired, done.unread) == (len(seals), None, None)
+    assert done.measurements == sum(sum(seal.counts.values()) for seal in seals.values()) > 0
+
+
+@pytest.mark.parametrize("kinds", [(), ("raw",)], ids=["alone", "with its steps"])
+@simulated
+async def test_a_lost_seal_spares_a_later_experiment_of_its_cluster(kinds):
+    world, _ = await running(1)
+    lost = (await read(world, chain.read_reports, head_of(world).reports)).previous
+    await world.users.halt("alpha")
+    await asyncio.sleep(10)
+    await world.users.write("create", world.experiment("beta", ["a"], blocks=4))
+    await asyncio.sleep(30)
+    await given_up(world, lost, kinds)
+    server = world.install.machines["s1"].server
+    snapshot = await server.process.spawn(Reader(server.meta, server.store).follower.snapshot("beta", ["a"]))
+    assert snapshot.recent.sealed_until == {"a": 4}
+
+
 @pytest.mark.parametrize(("backup", "is_joined"), [("", True), ("b1", False)], ids=["as made", "restored"])
 @simulated
 async def test_steps_of_0_5_in_a_bucket_are_followed_across_a_hole(backup, is_joined, monkeypatch):
@@ -157,7 +195,6 @@ async def test_in_a_bucket_an_owner_s_steps_from_before_a_rebuild_are_followed_a
     assert earlier[2] in joined <= set(earlier)  # Only the lost step proved the one just before it.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may be of a history that was replaced")
 @simulated
 async def test_in_a_bucket_steps_from_before_a_rebuild_are_followed_across_a_change_of_owner(monkeypatch):
     earlier, joined = await across_a_hole_in_a_bucket(0, monkeypatch)

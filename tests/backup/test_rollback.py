@@ -18,6 +18,7 @@ from switchback.server.ingest.errands import ErrandList
 from switchback.server.ingest.rollback import RollbackCheck
 from switchback.server.ingest.sealed_again import SealedAgain
 from switchback.server.ingest.step import StepBuilder
+from switchback.server.ingest.views import view_of
 from switchback.server.results.rollback import of_rollback
 from tests.ledger.driver import Driver
 from tests.simulation.test_give_up import read_seals
@@ -229,16 +230,6 @@ async def test_second_seals_are_named_though_fleet_time_resumed_where_the_disks_
 
 
 @simulated
-async def test_a_block_that_waits_for_a_node_to_return_says_for_which():
-    world, _ = await running(1)
-    await rolled_back_unseen(world, 15)
-    views = [
-        shard.view() for each in world.install.machines.values() for shard in each.server.shards.values()
-    ]
-    assert {len(block.streams) for view in views for block in view.waiting} == {3}
-
-
-@simulated
 async def test_a_node_that_claims_any_revision_is_taken_at_last():
     world, _ = await running(1)
     await servers_die(world)
@@ -404,6 +395,8 @@ def test_only_the_streams_that_the_log_had_are_waited_for(returns):
     driver.join("old")
     driver.at(61).send("old", 60)
     check = RollbackCheck(driver.ledger, catalog, ErrandList(), "")
+    (block,) = view_of(driver.ledger.state, 0, (), list(check.awaited(0))).waiting
+    assert block.streams == ["old"]  # So `status` names it, though it has reported.
     driver.at(70).join("new", born=30)
     assert check.admits(Mock(stream="new", answered=None, courier=False), 0) and check.holds_seals(0)
     if returns:

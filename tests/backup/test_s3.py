@@ -94,3 +94,49 @@ def test_what_a_restore_has_just_put_is_put_back(seaweed, install, cli, tmp_path
     first, second = restore_with_power_cuts(2)
     assert len(first) > 2 and first == second and first.items() <= restored().items()
     assert "The install is whole" in cli("wait", install.folder).stdout
+
+
+def test_an_install_is_rebuilt_from_its_bucket_alone(seaweed, install, cli, tmp_path):
+    cli("up", install.folder, "--s3", seaweed.url)
+    with traffic(tmp_path / "spool"):
+        create("eviction", {}, {}, blocks=2)
+        sealed_everywhere("eviction", 1)
+    before = seals("eviction")
+    install.kill("s1")
+    shutil.rmtree(install.folder / "data")
+    cli("rebuild", install.folder, "--disks-are-current")
+    assert seals("eviction") == before
+    cli("audit", "eviction")
+    assert "Nothing is lost" in cli("give-up", install.folder).stdout
+
+
+def test_a_restored_install_is_rebuilt_in_its_own_folder_after_a_power_cut_of_the_store(
+    seaweed, install, cli, tmp_path, monkeypatch
+):
+    def keys():
+        return {item["path"] for item in objects.list().collect() if "probes/" not in item["path"]}
+
+    def run(name):
+        with traffic(tmp_path / "spool"):
+            create(name, {}, {}, blocks=2)
+            sealed_everywhere(name, 1)
+        return seals(name)
+
+    monkeypatch.setattr(recent, "WRITTEN_OUT_S", 0)
+    cli("up", install.folder, "--s3", seaweed.url)
+    objects = seaweed.client(install.manifest().id)
+    cli("backup", tmp_path / "backup")
+    create("replaced", {}, {}, blocks=600)
+    install.down()
+    shutil.rmtree(install.folder / "data")
+    restore(BackupFolder(tmp_path / "backup"), install, None, None, "", print)
+    restored, before = keys(), run("eviction")
+    for _ in range(2):
+        install.kill("s1")
+        objects.delete(list(keys() - restored))
+        cli("rebuild", install.folder, "--disks-are-current")
+        assert seals("eviction") == before and "replaced" not in cli("list").stdout
+        assert all(key.startswith("restored-") for key in keys() - restored)
+        restored = keys()
+    cli("audit", "eviction")
+    assert "The install is whole" in cli("wait", install.folder).stdout

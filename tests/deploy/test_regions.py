@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from switchback.cli.scanner import in_turn
 from switchback.config import install_key
 from switchback.deploy import rotation
 from switchback.deploy.install import Install
@@ -37,6 +38,13 @@ def test_nodes_of_the_last_release_read_the_file_and_find_their_spools(tmp_path,
         assert key_in_the_last_release(install.config_path) == install_key(config.authority) == key
         assert config.regions_by_address == dict(zip(config.ingest, ["eu", "us", "ap"], strict=True))
         rotation.rotate_certificates(install)
+
+
+def test_a_scan_goes_to_the_home_of_its_cluster_first(tmp_path):
+    make_bundles(install := Install(tmp_path / "prod"), IN_REGIONS)
+    eu, us, ap = install.config.api
+    assert in_turn(install.config, 1, "ap") == [ap, us, eu]
+    assert in_turn(install.config, 1, "") == [us, ap, eu]
 
 
 @pytest.mark.parametrize(

@@ -171,11 +171,12 @@ async def test_sound_blocks_are_exported_though_the_end_of_the_log_is_lost(store
     assert [row[-1] for row in documented_check(tmp_path / "all")] == [True] * (len(rows) // 8)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="Nothing else leads to the earlier chapters.")
-async def test_sound_blocks_are_exported_though_the_newest_chapter_is_lost(store, a, tmp_path):
+async def test_an_export_fails_while_the_newest_chapter_is_out_of_reach(store, a, tmp_path):
+    """Only an operator knows that it will not return. `tests/backup/test_limits.py` gives one up."""
     await a.run(6)
     store.hidden.add(a.log.head.checkpoint.chapter)
-    assert (await exported(store, a.scan("export", blocks=range(1)), tmp_path))[0].measurements == 8
+    with pytest.raises(UnavailableError):
+        await exported(store, a.scan("export", blocks=range(1)), tmp_path)
 
 
 async def test_a_block_that_a_restore_lost_stays_held_back(store, a, tmp_path):

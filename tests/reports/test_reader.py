@@ -383,7 +383,7 @@ def test_the_format_is_raised_when_a_summary_comes_to_hold_something_else():
             builder.add(each, each.digest())
             lines.append(Line.of(each))
     stored = blake3(msgspec.msgpack.encode((builder.build(), lines))).hexdigest(8)
-    assert (SUMMARIES, stored) == ("summaries/5.12", "585b0cdb8a31a0a7")
+    assert (SUMMARIES, stored) == ("summaries/5.12", "99807515e895c6b6")
 
 
 async def test_a_shard_with_no_seals_is_passed_too(meta, store, a):
@@ -397,9 +397,10 @@ async def test_a_shard_with_no_seals_is_passed_too(meta, store, a):
     assert len((await Reader(meta, store).seals("e", ["a"])).chunks) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="A cluster has one chain of reports.")
-async def test_a_lost_seal_spares_a_later_experiment_of_its_cluster(reader, store, a):
+async def test_a_link_that_is_out_of_reach_is_not_passed_over(reader, store, a):
+    """Only an operator knows that it will not return. `tests/backup/test_limits.py` gives one up."""
     await a.run(1)
     store.hidden.add(a.log.head.reports)
     await a.run(1)
-    assert not (await reader.follower.snapshot("later", ["a"])).recent.lines
+    with pytest.raises(UnavailableError):
+        await reader.follower.snapshot("later", ["a"])

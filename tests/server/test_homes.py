@@ -1,10 +1,11 @@
-"""Home regions: who may own a shard and what `status` says. On made-up heartbeats."""
-
-from collections import Counter
+"""Home regions: who may own a shard, what can be set, and what `status` says. On made-up heartbeats."""
 
 import pytest
 
 from switchback.api.status import ServerStatus
+from switchback.cli.homes import parse_homes
+from switchback.errors import InputError
+from switchback.server.http.homes import check_homes, view_of
 from switchback.server.results.survey import of_homes
 from tests.server.test_assigner import Servers
 
@@ -55,11 +56,27 @@ def test_a_region_whose_servers_are_removed_is_no_home(servers):
     servers.names.remove("s3")
     servers.run(120)
     assert owning(servers, "eu") - EU
-    assert not servers.assignment.home_of("eu-0")
+    view = view_of(servers.homes, servers.assignment)
+    assert not view.homes[0].in_force and "eu-0" in view.other_clusters
 
 
 def test_the_first_region_that_covers_a_cluster_is_its_home(servers):
-    servers.homes = {"us": ("eu-1", "other-1*"), "eu": ("*",)}
-    servers.run(1)
-    clusters = {shard.partition("/")[0] for shard in servers.streams}
-    assert Counter(map(servers.assignment.home_of, clusters)) == {"us": 12, "eu": 28}
+    view = view_of(parse_homes(["us=eu-1, other-1*", "eu=*"]), servers.assignment)
+    assert [len(home.clusters) for home in view.homes] == [12, 28] and not view.other_clusters
+    assert parse_homes(["off"]) == {}
+
+
+@pytest.mark.parametrize(
+    ("words", "why"),
+    [
+        (["mars=a"], "These can: ap, eu"),
+        (["eu"], "REGION=CLUSTERS"),
+        (["eu=a", "off"], "goes alone"),
+        (["eu=a b"], "no valid cluster name"),
+        (["eu=a,"], "no valid cluster name"),
+        (["eu=a"] * 1001, "up to 1,000"),
+    ],
+)
+def test_bad_homes_are_refused(servers, words, why):
+    with pytest.raises(InputError, match=why):
+        check_homes(parse_homes(words), servers.assignment)

@@ -19,7 +19,7 @@ def test_every_promise_holds(first):
 
 
 def test_the_checker_finds_a_rebuild_that_prefers_a_fenced_owner_s_tail(monkeypatch):
-    """The test above passes the same seeds without the bug."""
+    """About one seed in four stores such a tail. The first that shows the bug must pass without it."""
     take_step = log_ends.LogEnds._take_step
 
     def by_length(self, step):
@@ -28,5 +28,7 @@ def test_the_checker_finds_a_rebuild_that_prefers_a_fenced_owner_s_tail(monkeypa
             self._last.pop(shard, None)
             take_step(self, step)
 
-    monkeypatch.setattr(log_ends.LogEnds, "_take_step", by_length)
-    assert any("promise 3" in run_seed(seed, rebuilding=True).failures for seed in range(1, SEEDS + 1))
+    with monkeypatch.context() as patch:
+        patch.setattr(log_ends.LogEnds, "_take_step", by_length)
+        seed = next(seed for seed in range(1, 31) if "promise 3" in run_seed(seed, rebuilding=True).failures)
+    assert not run_seed(seed, rebuilding=True).failures

@@ -116,15 +116,18 @@ async def test_the_logs_that_a_restore_brings_are_checked():
     assert all(said(world))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a restore goes on without a segment.")
 @simulated
 async def test_a_cluster_goes_on_after_its_last_step_has_lost_every_copy():
     world = await with_history(await started(1))
     before = chain.decode_head(world.install.metadata.entries[chain.HEADS + "a"].value).tail
     await restart(world, lambda disk: disk.durable.pop(before.pack))
-    world.node("a")
-    await asyncio.sleep(120)
+    node, server = world.node("a"), world.install.machines["s1"].server
+    await asyncio.sleep(20)
+    assert not node.spool.acknowledged
+    await server.process.spawn(give_up_in(Operator(server), packs_of(world.install), True, "me"))
+    await asyncio.sleep(100)
     assert chain.decode_head(world.install.metadata.entries[chain.HEADS + "a"].value).tail != before
+    assert node.spool.acknowledged
 
 
 @simulated

@@ -13,7 +13,7 @@ from verification.harness import sandbox
 from .plan import STARTS
 from .report import PARTS, report
 
-ON_NINE = ("zones", "regions")
+ON_NINE = ("zones", "regions", "homes")
 
 
 def run_one(args: argparse.Namespace, part: str, count: int, old: str) -> bool:

@@ -10,6 +10,7 @@ from . import checks, ending_checks, fleet_checks, pacing_checks, read_checks, s
 from .clocks_behind import time_goes_on
 from .losing_arm import verdict_halts
 from .plan import CLUSTERS, DEATHS, EXITS, HALTED, HASTY, PATIENT
+from .rebuild import rebuilds
 from .record import Array, Record
 from .upgrade import upgrades
 from .wholeness import wholeness
@@ -183,6 +184,11 @@ def lies_about_a_verdict(r: Record) -> Iterator[Lie]:
 
 def lies_about_wholeness(r: Record) -> Iterator[Lie]:
     yield from wrong_answers(r, wholeness)
+
+
+def lies_about_a_rebuild(r: Record) -> Iterator[Lie]:
+    yield rebuilds, r.final[HALTED.name]["schedule"], "halted_us", None
+    yield from wrong_answers(r, rebuilds)
 
 
 def lies_about_zones(r: Record) -> Iterator[Lie]:

@@ -25,7 +25,8 @@ from .outages import Outages
 from .own_disk import OwnDisk
 from .plan import STARTS
 from .reader_faults import ReaderFaults
-from .regions import Regions
+from .rebuild import Rebuild
+from .regions import Homes, Regions
 from .relays import Relays
 from .report import report
 from .run import run
@@ -59,8 +60,10 @@ STAGES = {
     "losing-arm": LosingArm,
     "plain-loss": PlainLoss,
     "wholeness": Wholeness,
+    "rebuild": Rebuild,
     "zones": Zones,
     "regions": Regions,
+    "homes": Homes,
 }
 
 

@@ -1,6 +1,7 @@
 """Three regions, 70 to 140 ms apart. One is evacuated, one cut off, and one destroyed with its nodes.
 
-Each of the first three clusters has its nodes in a region of its own. The fourth has some in every region.
+Each of the first three clusters has its nodes in a region of its own. The fourth has some in every region,
+and never has a home.
 """
 
 import subprocess
@@ -14,7 +15,7 @@ from verification.harness.distance import REGIONS
 from verification.harness.waiting import until
 
 from .nodes import HOSTS
-from .plan import CLUSTERS, SECOND, Experiment, now
+from .plan import CLUSTERS, SECOND, Experiment, now, sleep_until
 from .stage import Stage
 
 OWN, SHARED = dict(zip(REGIONS, CLUSTERS, strict=False)), CLUSTERS[3]
@@ -30,16 +31,20 @@ class Regions(Stage):
     seconds = 220
     out_s = 25
     """Longer than any batch may wait, so none is saved by the region's return."""
+    has_homes = False
 
     def start_servers(self) -> None:
         names = self.servers.names
         self.hosts = distance.in_three_regions(names)
         faults = self.evacuate, self.cut, self.destroy
         self.victims = dict(zip(self.random.sample(REGIONS, 3), faults, strict=True))
-        if len(names) < 9:  # A toy, whose first region is only destroyed.
+        if len(names) < 9:  # A toy. Only the first region can be a home, and it is only destroyed.
             self.victims = {REGIONS[0]: self.destroy}
             self.seconds, self.out_s, self.rate, self.start_offset_us = 70, 3, 200, 5 * SECOND
+        self.homes = set(self.victims) if self.has_homes else set()
         self.servers.boot(distance.zones_of(len(names)))
+        if self.homes:
+            self.servers.ask("homes", *(f"{region}={OWN[region]}" for region in self.homes))
         self.await_whole()
 
     def lanes(self) -> list[Callable[[], object]]:
@@ -99,11 +104,22 @@ class Regions(Stage):
                 for name in names:
                     self.faults.empty(name)
                 for number, cluster in self.living[region].items():
-                    self.servers.ask("mark", cluster, streams[number], "--gone")
+                    if cluster == SHARED or region not in self.homes:
+                        self.servers.ask("mark", cluster, streams[number], "--gone")
                 self.go_on_without(region)
             self.servers.up()
+            if region in self.homes:
+                self.give_up(region)
         self.populate(region)
         self.await_whole()
+
+    def give_up(self, region: str) -> None:
+        since = now()
+        blocks = self.servers.ask("give-up", str(self.servers.folder), "--force")["blocks"]
+        lengths_us = {each.name: each.block_s * SECOND for each in self.experiments}
+        ends = [self.start + (lost["last_block"] + 1) * lengths_us[lost["experiment"]] for lost in blocks]
+        self.diary.note("given_up", cluster=OWN[region], blocks=blocks, since=since)
+        sleep_until(max(ends, default=0))
 
     def populate(self, region: str, **traits: int) -> None:
         for cluster in OWN[region], SHARED:
@@ -151,13 +167,22 @@ class Regions(Stage):
         time.sleep(self.out_s)
         survivor = next(name for name in self.servers.names if name not in self.hosts[region])
         status = self.servers.await_index(survivor, "status")
-        lost = [server["storage"]["lost_bytes"] for server in status["servers"] if server["storage"]]
-        self.diary.expect("regions", f"a loss is shown without {region}", any(lost), False)
+        if region in self.homes:
+            said = any(f"at home in {region} " in concern["text"] for concern in status["attention"])
+            self.diary.expect("regions", f"`status` says who waits for {region}", said, True)
+        else:
+            lost = [server["storage"]["lost_bytes"] for server in status["servers"] if server["storage"]]
+            self.diary.expect("regions", f"a loss is shown without {region}", any(lost), False)
         can_bear = status["can_bear"]["loss"]
         self.diary.expect("regions", f"it can bear another loss like {region}", can_bear == "region", False)
 
     def await_whole(self) -> None:
         done = self.servers.run("wait", str(self.servers.folder), "--timeout", "100s")
-        words = "any one region"
+        words = "lose their raw measurements" if self.homes else "any one region"
         said = words in done.stdout or done.stdout + done.stderr[-300:]
         self.diary.expect("regions", f"`wait` says {words!r}", said, True)
+
+
+class Homes(Regions):
+    seconds = 240
+    has_homes = True

@@ -21,6 +21,7 @@ from .checks import troubled
 from .clocks_behind import time_goes_on
 from .losing_arm import verdict_halts
 from .plan import EXPERIMENTS, HALTED
+from .rebuild import rebuilds, recovery_once_rebuilt
 from .record import REASONS, Record, load
 from .upgrade import upgrades
 from .wholeness import wholeness
@@ -53,6 +54,16 @@ THROUGH_RELAYS = (
     *(yc.tables_expire, yc.closes, yc.losses_are_named, yc.losses_have_causes, yc.client_deaths),
     *(yc.first_requests, yc.relays_live),
 )
+WITH_HOMES = (
+    *map(gc.beside_the_loss, (*OF_ROWS, c.acknowledgements, c.crashes, c.nothing_partial)),
+    *map(gc.before_giving_up, (rc.results, rc.pages)),
+    *(rc.seals_stay, fc.nobody_healthy_is_named, c.recovery, ec.deaths),
+    *(gc.regions, gc.nearness, gc.home_loss),
+)
+IN_A_REBUILD: Sequence[Check] = (
+    *(check for check in IN_ANY_FLEET if check != c.recovery),
+    *(recovery_once_rebuilt, c.edits, c.halts, rebuilds),
+)
 NOTHING_LOST = (*OF_ROWS, c.acknowledgements, c.crashes, c.nothing_partial, c.edits, c.recovery)
 PARTS: dict[str, tuple[Sequence[Check], Callable[[Record], Iterator[doctor.Lie]]]] = {
     "faults": (UNDER_FAULTS, doctor.lies),
@@ -83,8 +94,10 @@ PARTS: dict[str, tuple[Sequence[Check], Callable[[Record], Iterator[doctor.Lie]]
     "plain-loss": ((*IN_ANY_FLEET, verdict_halts), doctor.lies_about_a_verdict),
     "losing-arm": ((*IN_ANY_FLEET, verdict_halts), doctor.lies_about_a_verdict),
     "wholeness": ((*IN_ANY_FLEET, wholeness), doctor.lies_about_wholeness),
+    "rebuild": (IN_A_REBUILD, doctor.lies_about_a_rebuild),
     "zones": ((*IN_ANY_FLEET, fc.zones), doctor.lies_about_zones),
     "regions": ((*IN_ANY_FLEET, gc.regions, gc.nearness), gc.lies),
+    "homes": (WITH_HOMES, gc.lies),
     "relays": (THROUGH_RELAYS, yc.lies),
     "candidates": (
         (*NOTHING_LOST, rc.seals_stay, yc.tables_expire, cc.targets, cc.absences, cc.screen),

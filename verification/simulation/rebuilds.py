@@ -167,5 +167,11 @@ class Operator:
     async def now_us(self) -> int:
         return self._server.core.catalog.known_now().high_us
 
+    async def await_time(self, time_us: int) -> None:
+        await asyncio.sleep(max(0, time_us - await self.now_us()) / SECOND_US)
+
+    async def await_written_out(self, progress: object) -> None:
+        """Its disks sync."""
+
     async def transact(self, **call: Any) -> Outcome:
         return await self._server.meta.transact(**call)

@@ -12,7 +12,8 @@ from switchback.schedule.forecast import DiskForecast
 WAITS_FOR_QUORUM = "This server waits for a quorum of etcd. Until then it only takes halts."
 EMPTY = (
     "This install is empty, so it admits no node and takes no change. If it had data, stop the servers and "
-    "mount their disks, or run `switchback restore`. If it is new, run `switchback init`."
+    "mount their disks, or run `switchback rebuild` or `switchback restore`. If it is new, run "
+    "`switchback init`."
 )
 """Among the problems of an install that has not been initialized or restored."""
 JUMP_US = SECOND_US

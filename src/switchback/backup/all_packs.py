@@ -8,7 +8,7 @@ from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import TYPE_CHECKING, TypeVar
+from typing import TypeVar
 
 from switchback.backup.folder import frame_of
 from switchback.backup.target import Target, insist, timed
@@ -19,9 +19,6 @@ from switchback.segments.layout import Layout
 from switchback.segments.replicated.transport import Replica
 from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind, SegmentStore
 from switchback.spans import Spans, minus, union
-
-if TYPE_CHECKING:
-    from switchback.segments.s3 import S3Segments
 
 T = TypeVar("T")
 PACKS_AT_ONCE = 8
@@ -131,9 +128,18 @@ class OnDisks(AllPacks):
 
 
 class InBucket(AllPacks):
-    def __init__(self, bucket: "S3Segments") -> None:
-        super().__init__(bucket)
-        self._bucket = bucket
+    def __init__(self, target: Target) -> None:
+        assert target.bucket
+        super().__init__(target.bucket)
+        self._bucket, self._target = target.bucket, target
+
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
+        """So that the target can put back what a power cut takes."""
+        refs = await self._target.put(kind, segments, group)
+        self._own.update(ref.pack for ref in refs)
+        return refs
 
     async def relist(self) -> None:
         listing = await insist(self._bucket.listing)
@@ -151,6 +157,4 @@ async def _call(method: Callable[..., Awaitable[T]], *arguments: object) -> T:
 
 
 def packs_of(target: Target) -> AllPacks:
-    return (
-        InBucket(target.bucket) if target.bucket else OnDisks(target.disks, target.replicas(), target.layout)
-    )
+    return InBucket(target) if target.bucket else OnDisks(target.disks, target.replicas(), target.layout)

@@ -30,6 +30,8 @@ class Ended(msgspec.Struct, frozen=True):
     lost_from: dict[str, int]
     """By cluster, the first lost block."""
     leases_end_us: int
+    can_resume: bool
+    """It had not been halted."""
 
 
 async def new_epoch(
@@ -91,7 +93,7 @@ async def new_epoch(
     entries = {EXPERIMENTS + history.name: history.stored() for history in histories}
     entries |= {log.key: msgspec.msgpack.encode(log.head) for log, _ in logs.values()}
     return replace(snapshot, entries=snapshot.entries | entries), [
-        Ended(history.name, loss.first_blocks, loss.leases_end_us)
+        Ended(history.name, loss.first_blocks, loss.leases_end_us, loss.can_resume)
         for history in histories
         if (loss := history.loss) and loss.restored_us == now_us
     ]

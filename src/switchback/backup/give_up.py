@@ -30,6 +30,7 @@ from switchback.backup.opening import Servers, check_releases
 from switchback.backup.relinking import Committed, Relinker
 from switchback.backup.snapshots import expiry_of, heads_of, histories_of, policy_of
 from switchback.backup.target import Target
+from switchback.deploy.copies import Progress
 from switchback.deploy.install import Install
 from switchback.deploy.remote import require_ready
 from switchback.errors import InputError, UnavailableError
@@ -57,7 +58,7 @@ from switchback.schedule.changes import with_gap
 from switchback.schedule.versions import Gap, History
 from switchback.segments.store import PackGroup, Ref
 from switchback.server.catalog.catalog import EXPERIMENTS, rollback_puts
-from switchback.server.catalog.copies import MetadataCopy, store_copy
+from switchback.server.catalog.copies import copy_of, store_copy
 from switchback.server.catalog.restore_state import (
     CATALOG,
     RESTORE,
@@ -88,14 +89,16 @@ class GivenUp(msgspec.Struct):
     blocks: list[LostBlocks] = []
 
 
-def give_up(install: Install, force: bool, by: str) -> GivenUp:
+def give_up(install: Install, force: bool, by: str, progress: Progress) -> GivenUp:
     """Without `force`, it only finds them."""
 
     async def run() -> GivenUp:
         async with contextlib.AsyncExitStack() as cleanup:
             target = Target(install, cleanup)
             await check_releases(target, install)
-            return await give_up_in(target, packs_of(target), force, by)
+            given_up = await give_up_in(target, packs_of(target), force, by)
+            await target.await_written_out(progress)
+            return given_up
 
     with install.locked():
         servers = install.manifest().servers
@@ -125,7 +128,9 @@ async def give_up_in(target: Servers, packs: AllPacks, force: bool, by: str) -> 
         await committed.search(packs)
         clusters = sorted(set(map(cluster_of, found)))
         shards = [shard for shard in heads_of(snapshot) if cluster_of(shard) in clusters]
-        chapters = LostChapters(packs, shards, expiry_of(snapshot), restoration_in(read))
+        chapters = LostChapters(
+            packs, shards, expiry_of(snapshot), restoration_in(read), rollback_in(read).at_us
+        )
         new_relinker = partial(Relinker, packs, committed, chapters)
         for cluster in clusters:
             packs.lost = {
@@ -188,8 +193,8 @@ class _Cluster:
             put |= rollback_puts(known.counting_on(revision, snapshot.at_us))
             if (outcome := await self._target.transact(expect=expect, put=put)).succeeded:
                 entries = {key: (outcome.revision, value) for key, value in put.items()}
-                before = restoration_in(read).revisions_before
-                await store_copy(self._target.put, MetadataCopy(before, snapshot.at_us, entries))
+                copy = copy_of(restoration_in(read), known, snapshot.at_us, entries)
+                await store_copy(self._target.put, copy)
                 return blocks
         raise UnavailableError(f"The log of {self._name} keeps changing. Run this again.")
 

@@ -32,7 +32,8 @@ from switchback.log.parts import get_whole, needs_parts, parts_in
 from switchback.log.reach import LostLinkError
 from switchback.segments.pack import kind_of, period_of
 from switchback.segments.store import Ref
-from switchback.server.catalog.copies import MetadataCopy, copy_in
+from switchback.server.catalog.catalog import CREDENTIALS, EXPERIMENTS
+from switchback.server.catalog.copies import HAD_WEBHOOK, MetadataCopy, copy_in
 
 
 class _Date(msgspec.Struct, frozen=True, array_like=True):
@@ -60,6 +61,19 @@ def refs_in(head: Head) -> list[Ref]:
     return [ref for ref in (head.tail, head.reports, head.parts, *checkpoint) if ref]
 
 
+def _whole_at(copy: MetadataCopy) -> int:
+    return min(revision for revision, _ in copy.entries.values()) if copy.is_whole else 0
+
+
+async def has_copy(packs: AllPacks) -> bool:
+    await packs.relist()
+    for pack in [pack for pack in packs.held if kind_of(pack) == "kept"]:
+        async for _, segment in packs.wholes(pack):
+            if copy_in(segment):
+                return True
+    return False
+
+
 class LogEnds(contextlib.AbstractContextManager["LogEnds"]):
     def __init__(self, packs: AllPacks) -> None:
         self.copy: MetadataCopy | None = None
@@ -67,6 +81,8 @@ class LogEnds(contextlib.AbstractContextManager["LogEnds"]):
         self.unnoted_us: dict[str, int] = {}
         """By cluster, the last step that an earlier release stored."""
         self._packs = packs
+        self._whole_at = 0
+        """The revision of the last whole copy."""
         self._last: dict[str, _Stored] = {}
         self._splits: dict[str, _Stored] = {}
         self._places = sqlite3.connect("")  # A temporary file, since there is a row for each link of seals.
@@ -80,6 +96,9 @@ class LogEnds(contextlib.AbstractContextManager["LogEnds"]):
         names = list(self._packs.held)
         await each(self._read_pack, (pack for pack in names if kind_of(pack) == "kept"), PACKS_AT_ONCE)
         if self.copy:
+            for key, (revision, _) in list(self.copy.entries.items()):
+                if revision < self._whole_at and key.startswith((EXPERIMENTS, CREDENTIALS, HAD_WEBHOOK)):
+                    del self.copy.entries[key]
             raw = (pack for pack in names if kind_of(pack) == "raw" and period_of(pack) >= self._period)
             await each(self._read_pack, raw, PACKS_AT_ONCE)
         self._places.execute("CREATE INDEX by_digest ON places (digest)")
@@ -154,8 +173,9 @@ class LogEnds(contextlib.AbstractContextManager["LogEnds"]):
     def _take_copy(self, copy: MetadataCopy) -> None:
         known = self.copy
         if known is None or known.revisions_before < copy.revisions_before:
-            self.copy = copy
+            self.copy, self._whole_at = copy, _whole_at(copy)
         elif known.revisions_before == copy.revisions_before:
+            self._whole_at = max(self._whole_at, _whole_at(copy))
             known.entries.update({k: max(new, known.entries.get(k, new)) for k, new in copy.entries.items()})
             self.copy = replace(
                 known, at_us=max(known.at_us, copy.at_us), period=max(self._period, copy.period or 0)

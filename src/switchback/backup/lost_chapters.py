@@ -4,8 +4,8 @@
    was committed, and across a hole the log goes on at the latest such step.
 2. A checkpoint's state is stored in one write with the first step after it, and lies just behind that.
 3. A chapter lists committed steps and a committed checkpoint, even if it was never committed itself.
-4. A bucket also keeps the history that a restore has replaced. One owner's steps never fork, so a step from
-   before a restore or a rebuild is joined only to a later one of the same owner.
+4. A bucket also keeps the history that a restore, a rollback or a rebuild with a loss has replaced. One
+   owner's steps never fork, so a step from before then is joined only to a later one of the same owner.
 
 Readers take a chapter whole or not at all. So the steps before a hole get one of their own, and the hole's
 chapter begins with a lost segment, which keeps anything from being replayed through it.
@@ -56,15 +56,21 @@ class LostChapters:
     """It reads the packs of a period through when it first needs one of its steps."""
 
     def __init__(
-        self, packs: AllPacks, shards: Collection[str], expiry: Expiry, restoration: Restoration
+        self,
+        packs: AllPacks,
+        shards: Collection[str],
+        expiry: Expiry,
+        restoration: Restoration,
+        rolled_back_us: int = 0,
     ) -> None:
         """`shards` has every shard of the clusters that it may be asked about."""
         self._packs, self._expiry = packs, expiry
         self._clusters = set(map(cluster_of, shards))
         self._split = {cluster_of(shard) for shard in shards if shard not in self._clusters}
-        has_old_history = isinstance(packs, InBucket) and restoration.backup
-        self._first_claim = restoration.revisions_before if has_old_history else 0
-        """A bucket also keeps the history that a restore has replaced."""
+        replaced_at = restoration.revisions_before if restoration.opened is None else restoration.opened
+        replaced_at = max(replaced_at if restoration.backup else 0, rolled_back_us)
+        self._first_claim = replaced_at if isinstance(packs, InBucket) else 0
+        """See rule 4."""
         self._read_packs: set[str] = set()
         self._steps: dict[Ref, _Step] = {}
         self._steps_of: defaultdict[tuple[str, int], list[_Step]] = defaultdict(list)

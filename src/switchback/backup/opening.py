@@ -14,6 +14,7 @@ from switchback.api.backup import Snapshot
 from switchback.backup.snapshots import heads_of, policy_of, under
 from switchback.backup.target import Target
 from switchback.clock import SECOND_US
+from switchback.deploy.copies import Progress
 from switchback.deploy.install import Install
 from switchback.errors import InputError
 from switchback.ledger.seal import LATEST_FORMAT
@@ -46,6 +47,10 @@ NEVER = "A restore never replaces a history, so nothing was changed. Restore int
 class Servers(Protocol):
     async def now_us(self) -> int: ...
 
+    async def await_time(self, time_us: int) -> None: ...
+
+    async def await_written_out(self, progress: Progress) -> None: ...
+
     async def transact(
         self,
         *,
@@ -71,7 +76,7 @@ async def check_releases(target: Target, install: Install) -> None:
             )
 
 
-async def begin(target: Servers, source: str, snapshot: Snapshot) -> Outcome:
+async def begin(target: Servers, source: str, snapshot: Snapshot, folder_us: int = 0) -> Outcome:
     """Close the install, or find it closed for this source: a backup's id, or `REBUILD`."""
     while True:
         outcome = await target.transact(read=[CATALOG, RESTORE, RETENTION, HOMES, EXPERIMENTS, HEADS])
@@ -93,6 +98,7 @@ async def begin(target: Servers, source: str, snapshot: Snapshot) -> Outcome:
             at_us=now_us,
             revisions_before=revisions_before,
             apart=source != REBUILD,
+            folder_us=folder_us,
         )
         await target.transact(expect={CATALOG: outcome.revision_of(CATALOG)}, put=restoration_puts(state))
 
@@ -123,10 +129,12 @@ def _check_no_node_got_in(outcome: Outcome) -> None:
         _check_empty(outcome)
 
 
-async def finish(target: Servers, begun: Outcome, snapshot: Snapshot, by: str, detail: str) -> None:
-    """`begun` is what `begin` returned."""
+async def finish(
+    target: Servers, begun: Outcome, snapshot: Snapshot, by: str, detail: str, opened: int | None = None
+) -> None:
+    """`begun` is what `begin` returned. `opened` is the opening to keep, if any."""
     state, guard = restoration_in(begun), {RESTORE: begun.revision_of(RESTORE)}
-    put = under(snapshot, (CREDENTIALS, audit_trail.ACTS, EXPERIMENTS, HEADS, HOMES, ROLLBACK))
+    put = under(snapshot, (CREDENTIALS, audit_trail.ACTS, EXPERIMENTS, HEADS, HOMES, ROLLBACK, REMOVED))
     if own := begun.entries.get(HOMES):  # A backup has none. These must be in the new history's copy too.
         put[HOMES] = own.value
     put |= {SPLITS + shard: b"" for shard in heads_of(snapshot) if start_of(shard) != FIRST}
@@ -136,11 +144,9 @@ async def finish(target: Servers, begun: Outcome, snapshot: Snapshot, by: str, d
     policy = policy_of(snapshot)  # The install's own knows none of these packs.
     last = audit_trail.puts("install", [audit_trail.Act(state.at_us, by, "restore", state.backup, detail)])
     last[RETENTION] = msgspec.msgpack.encode(policy)
-    if state.backup == REBUILD:
-        entries = {key: (0, value) for key, value in (put | last).items()}
-        copy = MetadataCopy(state.revisions_before, state.at_us, entries, policy.period)
-        await store_copy(target.put, copy)
-    done = replace(state, done=True)
+    done = replace(state, done=True, opened=opened)
+    entries = {key: (0, value) for key, value in (put | last | restoration_puts(done)).items()}
+    await store_copy(target.put, MetadataCopy(state.revisions_before, state.at_us, entries, policy.period))
     if (
         restoration_in(await target.transact(expect=guard, put=last | restoration_puts(done), read=[RESTORE]))
         != done

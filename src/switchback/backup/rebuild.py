@@ -6,6 +6,7 @@ Otherwise a seal may have been published that no pack has, so the rebuild goes o
 
 import asyncio
 import contextlib
+import re
 from collections.abc import Iterator, Mapping, Sequence
 from sys import maxsize
 
@@ -15,12 +16,12 @@ from msgspec.structs import replace
 from switchback.api.backup import Snapshot
 from switchback.backup.all_packs import AllPacks, packs_of
 from switchback.backup.epoch import Ended, new_epoch
-from switchback.backup.log_ends import LogEnds, refs_in
-from switchback.backup.opening import OWNER, Servers, begin, check_releases, finish
+from switchback.backup.log_ends import LogEnds, has_copy, refs_in
+from switchback.backup.opening import OWNER, Servers, begin, check_releases, finish, keep_removed
 from switchback.backup.relinking import Committed
 from switchback.backup.segments import LOGS_AT_ONCE, each
 from switchback.backup.snapshots import heads_of, histories_of, under
-from switchback.backup.target import Target
+from switchback.backup.target import Target, insist
 from switchback.deploy.copies import Progress
 from switchback.deploy.initializing import UNINITIALIZED
 from switchback.deploy.install import Install
@@ -32,13 +33,25 @@ from switchback.ledger.seal import Seal
 from switchback.ledger.shards import END, FIRST, cluster_of, shard_name
 from switchback.log.chain import HEADS, Head, LogWriter, read_reports, read_segment
 from switchback.log.reach import LostLinkError
+from switchback.metadata.store import Entry, Outcome
 from switchback.schedule.durations import format_second
 from switchback.schedule.grants import frozen
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.layout import Layout, possible_homes
 from switchback.segments.store import Ref
-from switchback.server.catalog.catalog import EXPERIMENTS
-from switchback.server.catalog.restore_state import REBUILD, RESTORE, ROLLBACK, Rollback, restoration_in
+from switchback.server.catalog.catalog import EXPERIMENTS, rollback_puts
+from switchback.server.catalog.copies import HAD_WEBHOOK
+from switchback.server.catalog.restore_state import (
+    MOST_LOST_REVISIONS,
+    REBUILD,
+    RESTORE,
+    RESTORED_FOLDER,
+    ROLLBACK,
+    history_begins,
+    ranked,
+    restoration_in,
+    rollback_in,
+)
 from switchback.server.placement.homes import HOMES
 from switchback.server.settings import AWAIT_RESTORE
 from switchback.wording.format import listed
@@ -55,6 +68,8 @@ class Rebuilt(msgspec.Struct, frozen=True):
     """Only if segments may be lost."""
     outdated: list[str]
     """Experiments whose logs rest on an unconfirmed `create` or `edit` that reached no pack. None runs on."""
+    had_webhooks: list[str]
+    """No copy has one, so these experiments now lack theirs."""
 
 
 def rebuild(install: Install, accept_loss: bool, by: str, progress: Progress) -> Rebuilt:
@@ -80,8 +95,11 @@ def rebuild(install: Install, accept_loss: bool, by: str, progress: Progress) ->
                 empty = [name for name, has in kept.items() if not (has or target.bucket)]
                 doubt = f"{listed(empty)} lost the packs too" if target.layout.is_safe(empty) else ""
                 progress("Reading the packs.")
-                if_homes = lost_at_home(target.layout.zones, empty)
-                return await from_packs(target, packs_of(target), doubt, accept_loss, by, if_homes)
+                await keep_removed(target, install)
+                folder_us, if_homes = await _enter_folder(target), lost_at_home(target.layout.zones, empty)
+                return await from_packs(
+                    target, packs_of(target), doubt, accept_loss, by, if_homes, folder_us, progress
+                )
 
         try:
             rebuilt = asyncio.run(run())
@@ -116,6 +134,21 @@ def _start(install: Install) -> None:
         install.apply(manifest)
 
 
+async def _enter_folder(target: Target) -> int:
+    """Each restore into a bucket has its own. Return its time for the one that was last in use, or else 0."""
+    if not (bucket := target.bucket):
+        return 0
+    if (begun := restoration_in(await target.transact(read=[RESTORE]))).backup:
+        return begun.folder_us
+    for folder in await insist(bucket.folders):
+        if re.fullmatch(f"({RESTORED_FOLDER}[0-9]+)?", folder):
+            target.bucket = bucket.in_folder(folder)
+            if await has_copy(packs_of(target)):  # A restore that was given up has none.
+                await target.put_back_recent(folder)
+                return int(folder.removeprefix(RESTORED_FOLDER) or 0)
+    return 0
+
+
 def lost_at_home(zones: Mapping[str, str], empty: Sequence[str]) -> str:
     """Why an acknowledged step may have no copy left, had any region been a home."""
     for home in Layout(zones, homes=possible_homes(zones.values())).homes.values():
@@ -125,7 +158,14 @@ def lost_at_home(zones: Mapping[str, str], empty: Sequence[str]) -> str:
 
 
 async def from_packs(
-    target: Servers, packs: AllPacks, doubt: str, accept_loss: bool, by: str, if_homes: str = ""
+    target: Servers,
+    packs: AllPacks,
+    doubt: str,
+    accept_loss: bool,
+    by: str,
+    if_homes: str = "",
+    folder_us: int = 0,
+    progress: Progress = lambda _: None,
 ) -> Rebuilt:
     """`doubt` says why an acknowledged step may have no copy left, if one may.
 
@@ -137,8 +177,9 @@ async def from_packs(
         await ends.search()
         if (copy := ends.copy) is None:
             raise InputError(
-                "The packs hold no copy of the metadata, which releases up to 0.8.0 did not make. Put the "
-                "metadata back from the folder before-rebuild-* in each data folder, or restore a backup."
+                "The packs hold no copy of the metadata, which releases up to 0.7.0 did not make. Restore a "
+                "backup. Or stop the servers, and in each data folder delete await-restore and put the "
+                "metadata back from the folder before-rebuild-*."
             )
         logs = _Logs(packs, ends, copy.at_us)
         await each(logs.add, sorted({*map(cluster_of, ends.shards()), *ends.unnoted_us}), LOGS_AT_ONCE)
@@ -146,25 +187,31 @@ async def from_packs(
     if (doubt := doubt or logs.doubt or home_lost) and not accept_loss:
         raise InputError(
             f"Some acknowledged measurements and seals may be gone: {doubt}. Bring back any disk that you "
-            "can. Otherwise give --accept-loss instead, which stops every run and loses its unsealed blocks, "
-            "as a restore does. The install stays closed."
+            "can. Otherwise give --accept-loss instead, which pauses every run and loses its unsealed "
+            "blocks, as a restore does. The install stays closed."
         )
     entries = {key: value for key, (_, value) in copy.entries.items() if not key.startswith(HEADS)}
     entries |= {HEADS + s: msgspec.msgpack.encode(replace(h, owner=OWNER)) for s, h in logs.heads.items()}
-    snapshot = Snapshot(
-        install="", restored_us=0, revision=copy.revisions_before + 1, at_us=logs.end_us, entries=entries
-    )
-    begun = await begin(target, REBUILD, snapshot)
+    copied = Outcome(True, 0, {key: Entry(value, 0) for key, value in entries.items()})
+    before, rollback = restoration_in(copied), rollback_in(copied)
+    revision = history_begins(before, rollback) + 1
+    snapshot = Snapshot(install="", restored_us=0, revision=revision, at_us=logs.end_us, entries=entries)
+    begun = await begin(target, REBUILD, snapshot, folder_us)
     now_us, ended = restoration_in(begun).at_us, list[Ended]()
+    await target.await_time(now_us)
+    if (granted := ranked(0, before, rollback)) >= now_us:  # Otherwise the time outranks every lost grant.
+        rollback = replace(rollback, rebuilt_before=granted + MOST_LOST_REVISIONS)
+        entries[ROLLBACK] = rollback_puts(rollback)[ROLLBACK]
     outdated = sorted(_halt_outdated(snapshot, logs.versions, copy.at_us, by))
     if accept_loss:  # Only the operator knows of a disk that was rolled back.
         later = await _reports_past(logs.heads, packs, snapshot, copy.revisions_before) if home_lost else {}
         snapshot, ended = await new_epoch(target, packs, snapshot, now_us, later)
-        known = Rollback(revisions_before=restoration_in(begun).revisions_before)  # So no node shows it anew.
-        snapshot.entries[ROLLBACK] = msgspec.msgpack.encode(known)
-    await finish(target, begun, snapshot, by, f"a rebuild, with logs up to {format_second(logs.end_us)}")
+        await target.await_written_out(progress)
+    detail = f"a rebuild, with logs up to {format_second(logs.end_us)}"
+    await finish(target, begun, snapshot, by, detail, None if accept_loss else before.opening)
+    hooked = sorted(key.removeprefix(HAD_WEBHOOK) for key, had in under(snapshot, HAD_WEBHOOK).items() if had)
     experiments = len(under(snapshot, EXPERIMENTS))
-    return Rebuilt(logs.end_us, now_us, experiments, len(heads_of(snapshot)), ended, outdated)
+    return Rebuilt(logs.end_us, now_us, experiments, len(heads_of(snapshot)), ended, outdated, hooked)
 
 
 class _Logs:

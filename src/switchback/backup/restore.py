@@ -5,7 +5,7 @@
    backup left off.
 3. The packs go in. Each shard's log gets a checkpoint without its open blocks, which thus never seal.
    A bucket that may not sync is given time, and is read back.
-4. The metadata goes in, with every unfinished experiment ended. The last transaction opens the install.
+4. The metadata goes in, with every unfinished experiment paused. The last transaction opens the install.
 """
 
 import asyncio
@@ -165,7 +165,7 @@ async def _restore(
             progress(f"Copying {backup.size_bytes / 1e6:,.0f} MB.")
             await target.take_packs(folder, backup.packs, needed)
             snapshot, ended = await new_epoch(target, store, backup.snapshot, now_us)
-            await target.await_written_out(folder, backup.packs, needed, progress)
+            await target.await_written_out(progress, folder, backup.packs, needed)
             await finish(target, begun, snapshot, by, f"from the backup of {format_instant(snapshot.at_us)}")
         except (UnavailableError, FormatError) as error:
             raise UnavailableError(

@@ -117,10 +117,14 @@ class Target:
         return refs
 
     async def await_written_out(
-        self, folder: BackupFolder, sizes: Mapping[str, int], needed: Mapping[str, Spans], progress: Progress
+        self,
+        progress: Progress,
+        folder: BackupFolder | None = None,
+        sizes: Mapping[str, int] = {},
+        needed: Mapping[str, Spans] = {},
     ) -> None:
         """Until every object has been read back after a power cut could take it. See `segments.recent`."""
-        if not (self._may_lose and (bucket := self.bucket)):
+        if not (self._may_lose and (folder or self._made) and (bucket := self.bucket)):
             return
         made, lost = list(self._made), set[str]()
 
@@ -132,7 +136,8 @@ class Target:
             progress(f"Waiting {recent.WRITTEN_OUT_S:.0f} s for the store to write its objects to disk.")
             await asyncio.sleep(recent.WRITTEN_OUT_S)
             lost.clear()
-            await self.take_packs(folder, sizes, needed, lost.add)
+            if folder:
+                await self.take_packs(folder, sizes, needed, lost.add)
             await each(put_again, made, 16)
             if not lost:
                 return
@@ -140,6 +145,14 @@ class Target:
             sizes = {pack: sizes[pack] for pack in lost if pack not in self._made}
             made = [pack for pack in lost if pack in self._made]
         raise UnavailableError("the store keeps losing objects.")
+
+    async def put_back_recent(self, folder: str) -> None:
+        """Each server gives that folder of the bucket what a power cut has taken from it."""
+
+        async def ask(peer: Peer) -> None:
+            await insist(lambda: timed(self._transport.call(peer, "POST", "put-back", folder.encode())))
+
+        await each(ask, self._peers if self._may_lose else (), COPIES)
 
     async def take_packs(
         self,

@@ -1,4 +1,4 @@
-"""`backup` and `restore`."""
+"""`backup`, `restore`, `rebuild` and `give-up`."""
 
 import getpass
 import shlex
@@ -6,22 +6,27 @@ import socket
 from pathlib import Path
 
 import click
+from msgspec.structs import astuple
 
 from switchback.api.backup import Snapshot
+from switchback.backup import rebuild as rebuilding
 from switchback.backup import restore as restoring
+from switchback.backup.epoch import Ended
 from switchback.backup.folder import BackupFolder, describe_loss
+from switchback.backup.give_up import give_up
 from switchback.backup.save import save
 from switchback.backup.source import fetching
 from switchback.cli.client import Client
 from switchback.cli.deploy import s3_option
 from switchback.cli.options import FOLDER, install_folder
-from switchback.cli.output import clean, json_option, note, print_json, say
+from switchback.cli.output import clean, json_option, note, print_json, print_table, say
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.errors import FormatError, InputError
 from switchback.ledger.seal import LATEST_FORMAT
 from switchback.schedule.durations import format_second
 from switchback.segments.bucket import Bucket
+from switchback.wording.format import count, listed
 
 
 @click.command()
@@ -65,26 +70,95 @@ def backup(folder: Path, verify: bool, as_json: bool) -> None:
 def restore(source: Path, folder: Path, servers: int | None, s3: Bucket | None, as_json: bool) -> None:
     """Fill the empty install in DIR from BACKUP. If DIR holds none, make one on this machine.
 
-    Unfinished experiments end, and the blocks that the backup had not sealed never seal. `export` has
+    Unfinished experiments are paused, and the blocks that the backup had not sealed never seal. `export` has
     the measurements that the backup had of them.
     """
-    install, operator = Install(folder), f"{getpass.getuser()}@{socket.gethostname()}"
+    install, operator = Install(folder), _operator()
     restored = restoring.restore(BackupFolder(source), install, servers, s3, operator, note)
     if as_json:
         return print_json(restored)
     when = format_second(restored.backup_us)
     say(f"Restored backup {restored.backup}. Whatever happened after {when} is gone.")
-    for ended in restored.ended:
-        first = min(ended.lost_from.values(), default=None)
-        lost = "" if first is None else f" Unsealed blocks are lost, from block {first} on."
-        when = format_second(ended.leases_end_us)
-        say(f"Ended {ended.name}.{lost} Even cut-off nodes run control by {when}.")
-    if restored.ended:
-        say("If an edit after the backup lengthened a lease, that is later by as much.")
-    if any(ended.lost_from for ended in restored.ended):
-        say("`switchback export` has the measurements that the backup had of the lost blocks.")
+    _tell_of(restored.ended)
     say("Credentials are as they were then. Revoke again any that were revoked since.")
     say(f"export {CONFIG_VARIABLE}={clean(shlex.quote(str(install.config_path)))}")
 
 
-COMMANDS = [backup, restore]
+@click.command()
+@install_folder
+@click.option("--disks-are-current", is_flag=True, help="No disk came from a snapshot or copy. Runs go on.")
+@click.option("--accept-loss", is_flag=True, help="Packs may be old or lost. Runs pause, as in a restore.")
+@json_option
+def rebuild(folder: Path, disks_are_current: bool, accept_loss: bool, as_json: bool) -> None:
+    """Make the metadata of the install in DIR anew from its packs, when etcd or metadata.sqlite is lost.
+
+    Give either --disks-are-current, which keeps every acknowledged measurement and every seal, or
+    --accept-loss. If the servers run on other machines, first stop them all, put an empty file named
+    await-rebuild in each data folder, and start them.
+    """
+    if disks_are_current == accept_loss:
+        raise InputError(
+            "A rebuild cannot tell whether a disk was rolled back, and running on from one can change "
+            "published seals. Give exactly one of --disks-are-current (no disk came from a snapshot or copy: "
+            "runs go on) and --accept-loss (runs pause, and lost blocks are named). Nothing was changed."
+        )
+    rebuilt = rebuilding.rebuild(Install(folder), accept_loss, _operator(), note)
+    if as_json:
+        return print_json(rebuilt)
+    say(
+        f"Rebuilt {count(rebuilt.experiments, 'experiment')} and {count(rebuilt.shards, 'log')}, as they "
+        f"were at {format_second(rebuilt.logs_end_us)}. From now on, back up into a new folder."
+    )
+    for name in rebuilt.outdated:
+        say(f"The last `create` or `edit` of {name} reached no pack, so it has ended. Use a new name.")
+    if names := rebuilt.had_webhooks:
+        say(f"The packs hold no webhook. Give that of {listed(names)} again, with `switchback edit FILE`.")
+    _tell_of(rebuilt.ended)
+
+
+@click.command("give-up")
+@install_folder
+@click.option("--force", is_flag=True, help="Give them up. Without this, they are only listed.")
+@json_option
+def give_up_lost(folder: Path, force: bool, as_json: bool) -> None:
+    """Go on without the segments that the logs of the install in DIR name, and no server has.
+
+    Seals stay. A cluster that was waiting for one loses its unsealed blocks. This cannot be undone.
+    """
+    found = give_up(Install(folder), force, _operator(), note)
+    if as_json:
+        print_json(found)
+    elif not found.segments:
+        say("Nothing is lost. Damage inside a file is found once a scrub or `switchback wait` has read it.")
+    else:
+        say(f"{'Gave up' if force else 'No server has'} these segments, of {listed(found.packs)}:")
+        print_table(("CLUSTER", "SEGMENTS"), sorted(found.segments.items()))
+        if found.blocks:
+            say("\nThese blocks are lost:")
+            print_table(
+                ("EXPERIMENT", "CLUSTER", "FROM BLOCK", "TO BLOCK"), map(astuple, sorted(found.blocks))
+            )
+    if found.segments and not force:
+        raise InputError("Nothing was changed. If no old disk or backup has those packs, add --force.")
+
+
+def _operator() -> str:
+    return f"{getpass.getuser()}@{socket.gethostname()}"
+
+
+def _tell_of(stopped: list[Ended]) -> None:
+    for ended in stopped:
+        first = min(ended.lost_from.values(), default=None)
+        lost = "" if first is None else f" Unsealed blocks are lost, from block {first} on."
+        when = format_second(ended.leases_end_us)
+        verb = "Paused" if ended.can_resume else "Ended"
+        say(f"{verb} {ended.name}.{lost} Even cut-off nodes run control by {when}.")
+    if stopped:
+        say("If an edit that is gone lengthened a lease, that is later by as much.")
+    if any(ended.can_resume for ended in stopped):
+        say("After that time, `switchback resume NAME` goes on with one that nobody had halted.")
+    if any(ended.lost_from for ended in stopped):
+        say("`switchback export` has what is left of the lost blocks' measurements.")
+
+
+COMMANDS = [backup, restore, rebuild, give_up_lost]

@@ -4,19 +4,29 @@ import threading
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
+from switchback.api.homes import HomesView
 from switchback.api.scans import Audited, Chunk, Event, Exported, Failed, Progress
 from switchback.cli.client import RETRY_PAUSE_S, Client, decode_answer, segment
 from switchback.cli.output import note
-from switchback.errors import UnavailableError
+from switchback.config import ClientConfig
+from switchback.errors import InputError, UnavailableError
 
 T = TypeVar("T")
 
 SCANS_A_SERVER = 2
 PROGRESS_EVERY_S = 2
+
+
+def in_turn(config: ClientConfig, turn: int, home: str) -> list[str]:
+    """The servers of a cluster's home go first, since only they have its raw measurements."""
+    regions = dict(zip(config.api, map(config.regions_by_address.get, config.ingest), strict=False))
+    near = [server for server in config.api if regions.get(server) == home]
+    far = [server for server in config.api if server not in near]
+    return [some[(turn + step) % len(some)] for some in (near, far) for step in range(len(some))]
 
 
 class IncompleteError(UnavailableError):
@@ -37,6 +47,11 @@ class Scanner:
         self._clusters = self._client.get(self._root + "/clusters", type=list[str], cluster=clusters)
         self._measurements: dict[str, int] = {}
         self._stopped = threading.Event()
+        self._homes: dict[str, str] = {}
+        if self._client.config.regions_by_address:
+            with suppress(InputError):  # A credential for only some clusters may not ask.
+                homes = self._client.get("/v1/homes", type=HomesView).homes
+                self._homes = {cluster: home.region for home in homes for cluster in home.clusters}
 
     def each(self, consume: Callable[[str, Iterator[Event]], T]) -> list[T]:
         with ThreadPoolExecutor(SCANS_A_SERVER * len(self._client.config.api)) as pool:
@@ -55,13 +70,12 @@ class Scanner:
                 pool.shutdown(cancel_futures=True)
 
     def _scan(self, turn: int, cluster: str, consume: Callable[[str, Iterator[Event]], T]) -> T:
-        servers = self._client.config.api
+        servers = in_turn(self._client.config, turn, self._homes.get(cluster, ""))
         deadline = None
         incomplete: T | None = None
         while True:
             problems = []
-            for step in range(len(servers)):
-                server = servers[(turn + step) % len(servers)]
+            for server in servers:
                 try:
                     with closing(self._events(server, cluster)) as events:
                         return consume(cluster, events)

@@ -278,7 +278,8 @@ class Install:
         ):
             raise InputError(
                 f"This install has run before, but its data is gone from {self.folder / 'data'}. Put it "
-                "back or mount its disk, or restore a backup. To start afresh, use a new folder."
+                "back or mount its disk, or restore a backup. If only its metadata is gone, run "
+                "`switchback rebuild`. To start afresh, use a new folder."
             )
 
     def _check_unused(self) -> None:

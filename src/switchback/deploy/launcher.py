@@ -33,7 +33,7 @@ from switchback.deploy.etcd.maintenance import EtcdMaintenance
 from switchback.deploy.etcd.start_order import OLDER_COPY
 from switchback.deploy.etcd.vacancy import Vacancies
 from switchback.deploy.ports import check_free
-from switchback.deploy.rebuilding import kept_packs
+from switchback.deploy.rebuilding import kept_packs, set_metadata_aside
 from switchback.deploy.state import State
 from switchback.deploy.zones import ZONE_VARIABLE, checked_zone
 from switchback.durable import make_folder, write_secret
@@ -119,6 +119,9 @@ class Launcher:
         processes.stop(processes.orphans(self._bundle), grace_s=2.0)
         check_free(self._bind, self._me.port)
         make_folder(self._data)
+        set_metadata_aside(self._data)
+        if kept_packs(self._data) is not None:
+            self._settings = msgspec.structs.replace(self._settings, await_restore=True)
         if self._settings.await_restore and not (self._data / "etcd").exists():
             self._bundle.had_data_file.unlink(missing_ok=True)
         write_admitted(self._bundle)
@@ -260,8 +263,9 @@ class Launcher:
             return
         if any(packs.is_name(path.name) for path in self._settings.segments_dir.glob("*")):
             raise InputError(
-                f"This server has stored measurements, but {file} is empty or missing. Put it back, or "
-                f"restore a backup. To start empty instead, empty {self._data} and delete {note}."
+                f"This server has stored measurements, but {file} is empty or missing. Put it back, run "
+                f"`switchback rebuild`, or restore a backup. To start empty instead, empty {self._data} and "
+                f"delete {note}."
             )
         if note.exists():
             raise InputError(

@@ -57,7 +57,7 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress, quick: bo
         raise UnavailableError(
             f"Data is lost: {'the bucket lacks' if in_bucket else 'no server has'} {size(lost_bytes)} that "
             "the logs name. Every server works, and all else has its copies. `switchback audit NAME` names "
-            "the blocks."
+            "the blocks. If it is gone for good, `switchback give-up` goes on without it."
         )
     # Repair may have taken hours.
     await_servers(max(deadline_s, time.monotonic() + _LEAST_SURVEY_S), compare=not quick)

@@ -1,4 +1,4 @@
-"""A server's part in a rebuild: starting with its packs and no metadata."""
+"""A server's part in `switchback rebuild`: starting with its packs and no metadata."""
 
 import time
 from pathlib import Path

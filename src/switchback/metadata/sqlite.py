@@ -175,7 +175,7 @@ async def until_made(path: Path) -> None:
 def check_usable(path: Path, outside_note: OutsideNote) -> None:
     """For the launcher, before a server starts. A disk's fault is left for the server to report."""
     if problem := sqlite_checksums.damage(path):
-        raise InputError(f"{problem}. Restore a backup.")
+        raise InputError(f"{problem}. Restore a backup, or run `switchback rebuild`.")
     with contextlib.suppress(sqlite3.Error), contextlib.closing(sqlite3.connect(path)) as database:
         _check_current(database, RevisionNotes(path, outside_note), sqlite_checksums.revision_of(database))
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+from collections.abc import Awaitable
 from typing import TYPE_CHECKING
 
 from switchback.http_client.pooled import HttpClient
@@ -11,9 +12,11 @@ from switchback.log.loss_check import LossCheck
 from switchback.log.retention import Retention
 from switchback.metadata.etcd import EtcdMeta
 from switchback.metadata.store import MetaStore
+from switchback.segments.expiry import Expiry
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.standing_calls import StandingCalls
+from switchback.server.catalog.copies import Copier
 from switchback.server.catalog.history import keep_trimmed
 from switchback.server.core import ServerCore
 from switchback.server.halting.announcer import Announcer
@@ -24,6 +27,7 @@ from switchback.server.http import (
     credentials,
     experiments,
     history,
+    homes,
     init,
     looks,
     metrics,
@@ -35,6 +39,7 @@ from switchback.server.http import (
     status,
     time,
 )
+from switchback.server.http.copying import once_copied
 from switchback.server.http.reader_link import ReaderLink
 from switchback.server.placement.workers import StartWorker, slots_for
 from switchback.server.process import Process, identity, open_bucket
@@ -66,7 +71,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         if settings.s3:
             settings.data.mkdir(mode=0o700, parents=True, exist_ok=True)
             segments = open_bucket(settings.s3, settings.install, meta.transact, settings.data)
-            pack_routes = peer.bucket_routes(segments.require_room)
+            pack_routes = peer.bucket_routes(segments)
         else:
             disk = FolderDisk(settings.segments_dir)
             segments = DiskSegments(
@@ -105,17 +110,27 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             core.catalog, owners, reader, briefs, forecaster, etcd_problems, core.time.wanted_jump, membership
         )
         pass_on_halt = functools.partial(peer_halts.pass_on, process.transport, membership)
-        routes = [
-            *about.routes(core),
-            *metrics.routes(core, meta, process.transport, segments.health, announcer.add_gauges),
-            *time.routes(core),
-            *pack_routes,
+        copier = Copier(core.catalog, meta, segments, lambda: core.is_senior)
+
+        async def follow_retention(expiry: Expiry) -> None:
+            copier.follow(expiry, membership.assignment.removed)
+            await segments.expire(expiry)
+
+        changing = [
             *experiments.routes(
                 core.catalog, core.halts, halt_disk, forecaster, pass_on_halt, core.time.catch_up
             ),
             *pauses.routes(core.catalog, core.halts, halt_disk, pass_on_halt),
             *credentials.routes(core.catalog),
             *retention.routes(core.catalog, keeper),
+            *homes.routes(core.catalog, meta, membership, bool(settings.s3)),
+        ]
+        routes = [
+            *about.routes(core),
+            *metrics.routes(core, meta, process.transport, segments.health, announcer.add_gauges),
+            *time.routes(core),
+            *pack_routes,
+            *once_copied(copier, changing),
             *peer_halts.routes(core.halts),
             *reader.routes(),
             *history.routes(core.catalog, meta),
@@ -135,6 +150,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(core.run())
             tasks.create_task(halt_disk.keep_saved())
+            opening = tasks.create_task(_end_wait_once_open(core, settings))
             if isinstance(segments, DiskSegments):
                 core.tell_of_inventories(segments)
                 tasks.create_task(segments.run())
@@ -144,10 +160,9 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
                 tasks.create_task(check.run())
             else:
                 tasks.create_task(segments.run(settings.name, core.health.bucket_probed))
-                tasks.create_task(segments.keep_settling())
-            tasks.create_task(keeper.run(segments.expire))
-            if settings.await_restore:
-                tasks.create_task(_end_wait_once_open(core, settings))
+                tasks.create_task(_settle_once_open(segments, opening))
+            tasks.create_task(keeper.run(follow_retention))
+            tasks.create_task(copier.run())
             tasks.create_task(core.keep_reader_running())
             tasks.create_task(announcer.run())
             for key in keeper.key, announcer.key:
@@ -156,10 +171,18 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
 
 
 async def _end_wait_once_open(core: ServerCore, settings: ServerSettings) -> None:
+    if not settings.await_restore:
+        return
     while not (core.catalog.revision and core.catalog.restoration.done):
         await asyncio.sleep(1)
     with contextlib.suppress(OSError):
         (settings.data.parent / AWAIT_RESTORE).unlink()
+
+
+async def _settle_once_open(bucket: "S3Segments", opening: Awaitable[None]) -> None:
+    """Until then, only the rebuild knows which folder the recent objects belong in."""
+    await opening
+    await bucket.keep_settling()
 
 
 async def _etcd_problems(meta: MetaStore, settings: ServerSettings) -> dict[str, str]:

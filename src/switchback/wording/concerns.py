@@ -69,7 +69,11 @@ def of_servers(servers: Sequence[ServerStatus]) -> Iterator[Concern]:
     lost_bytes = max((s.storage.lost_bytes or 0 for s in servers if s.storage), default=0)
     if lost_bytes and not (stopped and down):
         text = f"The logs name {size(lost_bytes)} with no good copy on a server that answers."
-        advice = "Bring back those that are down." if down else "`switchback audit NAME` names the blocks."
+        advice = (
+            "Bring back those that are down."
+            if down
+            else "`switchback audit NAME` names the blocks, and `switchback give-up` goes on without it."
+        )
         yield Concern("server", f"{text} {advice}", urgent=True)
     if not down and (short := max((s.storage.short_packs or 0 for s in servers if s.storage), default=0)):
         yield Concern("server", f"Repair is under way for at least {count(short, 'pack')}.")

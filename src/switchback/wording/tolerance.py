@@ -104,7 +104,7 @@ def _harm(parts: Sequence[Part], layout: Layout, lost: Collection[str]) -> str:
     """What the loss of those servers would do. Empty if nothing."""
     seats, left = sum(part.has_seat for part in parts), [part for part in parts if part.name not in lost]
     if 2 * sum(part.has_seat for part in parts if part.name in lost) > seats:
-        return "it stops, and may need a restore from a backup, since most of etcd's seats are there"
+        return "it stops, and may need a restore or a rebuild, since most of etcd's seats are there"
     takes_a_home = any(home.zones.keys() <= set(lost) for home in layout.homes.values())
     stops = f"{HOME_LOSS}, and it stops" if takes_a_home else "it loses nothing, but stops"
     if 2 * sum(part.votes for part in left) <= seats:

@@ -203,8 +203,9 @@ def obstacle(
     if is_new(reports):
         if emptied := sorted(name for name, report in reports.items() if report.had_data or report.history):
             return (
-                f"no server has etcd's data, which {', '.join(emptied)} once had. Put it back, or to start "
-                f"empty, empty the data folder of each and delete the file {HAD_DATA} from its bundle"
+                f"no server has etcd's data, which {', '.join(emptied)} once had. Put it back, or make it "
+                "anew from the packs with `switchback rebuild`. To start empty, empty the data folder of "
+                f"each and delete the file {HAD_DATA} from its bundle"
             )
         return None if not excused else "none of the servers that answer has etcd's data"
     if failing:

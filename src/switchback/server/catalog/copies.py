@@ -1,40 +1,49 @@
-"""Copies of the metadata in kept packs, from which a rebuild begins if etcd is lost.
+"""Copies of the metadata in kept packs, from which `switchback rebuild` begins if etcd is lost.
 
-No server runs this while no command rebuilds. journal/merge-storage.md says what must change first.
-
-Every server copies each experiment and credential as it changes, from memory, so a change that any server
-has seen is copied even if etcd goes the next moment. A horizon's move is no change. Each entry has its
-revision, and a rebuild takes the latest, so copies need no order and no agreement.
-
-The heads are copied once an hour, with the period of that moment. No log gains a segment in an older period
-after that, so a rebuild need not read those raw packs.
+1. Every server copies each experiment and credential as it changes, from memory, so a change that any server
+   has seen is copied even if etcd goes the next moment. A horizon's move is no change.
+2. Each entry has its revision, and a rebuild takes the latest, so copies need no order and no agreement.
+   A server's first copy is whole, and so is the first after a rollback. What that lacks is gone.
+3. The heads are copied once an hour, with the period of that moment. No log gains a segment in an older
+   period after that, so a rebuild need not read those raw packs.
+4. Like a backup, a copy has no webhook. It says only which experiments had one.
 """
 
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 
 import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from switchback.errors import UnavailableError
+from switchback.errors import FormatError, UnavailableError
 from switchback.log.chain import HEADS
 from switchback.log.parts import put_whole
 from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata.audit_trail import ACTS
-from switchback.metadata.store import MetaStore
-from switchback.schedule.versions import History
+from switchback.metadata.store import REMOVED, MetaStore
+from switchback.schedule.versions import History, decode_history
 from switchback.segments.expiry import Expiry
 from switchback.segments.store import Ref, SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import CREDENTIALS, EXPERIMENTS, Catalog
-from switchback.server.catalog.restore_state import CATALOG
+from switchback.server.catalog.restore_state import (
+    CATALOG,
+    RESTORE,
+    ROLLBACK,
+    Restoration,
+    Rollback,
+    history_begins,
+)
 from switchback.server.placement.homes import HOMES
 from switchback.wire.frames import decode
 
 HEADS_EVERY_S = 3600.0
+HAD_WEBHOOK = "had-webhook/"
+"""Only in copies. The value is empty unless that experiment had one."""
 _RETRY_S = 2.0
 _PREFIX = b"\xc1\x02"
 """No MessagePack value or list of parts begins so."""
@@ -50,6 +59,8 @@ class MetadataCopy(msgspec.Struct, frozen=True, array_like=True):
     """Each with a revision at which it had that value."""
     period: int | None = None
     """Only if it has every head."""
+    is_whole: bool = False
+    """It has every experiment and credential."""
 
 
 _copies = msgspec.msgpack.Decoder(MetadataCopy)
@@ -58,7 +69,30 @@ _copies = msgspec.msgpack.Decoder(MetadataCopy)
 async def store_copy(
     put: Callable[[SegmentKind, Sequence[bytes]], Awaitable[list[Ref]]], copy: MetadataCopy
 ) -> None:
-    await put_whole(partial(put, "kept"), [_PREFIX + zstandard.compress(msgspec.msgpack.encode(copy), 1)])
+    entries = dict(copy.entries)
+    for key, (revision, value) in copy.entries.items():
+        if key.startswith(EXPERIMENTS):
+            entries[key] = revision, (plain := without_webhook(value))
+            entries[HAD_WEBHOOK + key.removeprefix(EXPERIMENTS)] = revision, b"yes" * (plain != value)
+    encoded = msgspec.msgpack.encode(replace(copy, entries=entries))
+    await put_whole(partial(put, "kept"), [_PREFIX + zstandard.compress(encoded, 1)])
+
+
+def without_webhook(stored: bytes) -> bytes:
+    """Its address is often a secret."""
+    with suppress(FormatError):
+        if (history := decode_history(stored)).webhook:
+            return replace(history, webhook="").stored()
+    return stored
+
+
+def copy_of(
+    restoration: Restoration, rollback: Rollback, at_us: int, entries: Mapping[str, tuple[int, bytes]]
+) -> MetadataCopy:
+    """`entries` have the store's own revisions."""
+    ahead = history_begins(restoration, rollback) - restoration.revisions_before
+    ranked = {key: (ahead + revision, value) for key, (revision, value) in entries.items()}
+    return MetadataCopy(restoration.revisions_before, at_us, ranked)
 
 
 def copy_in(segment: bytes) -> MetadataCopy | None:
@@ -73,9 +107,10 @@ class Copier:
     ) -> None:
         self._catalog, self._meta, self._store, self._is_senior = catalog, meta, store, is_senior
         self._copied: dict[tuple[int, str], object] = {}
-        """By `revisions_before` and key."""
-        self._expiry = Expiry()
-        self._heads_due_s = -math.inf
+        """By where its history begins, and its key."""
+        self._followed: object = None
+        self._heads_due_s: dict[int, float] = {}
+        """By where its history begins."""
         self._wants_upkeep = False
         self._turn = asyncio.Lock()
 
@@ -83,21 +118,23 @@ class Copier:
         problem = ""
         while await self._catalog.uncopied.wait():
             self._catalog.uncopied.clear()
+            wants_upkeep, self._wants_upkeep = self._wants_upkeep, False
             try:
                 await self.copy_catalog()
-                if self._wants_upkeep:
-                    await self.copy_the_rest(with_heads=_now_s() >= self._heads_due_s)
-                problem, self._wants_upkeep = "", False
+                if wants_upkeep:
+                    await self.copy_the_rest(with_heads=self._are_heads_due)
+                problem = ""
             except UnavailableError as error:
                 if problem != (problem := str(error)):
                     log.info("the copy of the metadata waits: %s", error)
+                self._wants_upkeep |= wants_upkeep
                 self._catalog.uncopied.set()
                 await asyncio.sleep(_RETRY_S)
 
-    def follow(self, expiry: Expiry) -> None:
+    def follow(self, expiry: Expiry, removed: Sequence[str] = ()) -> None:
         """Call it in each round of retention."""
-        if self._is_senior() and (expiry != self._expiry or _now_s() >= self._heads_due_s):
-            self._expiry = expiry
+        if self._is_senior() and ((expiry, removed) != self._followed or self._are_heads_due):
+            self._followed = expiry, removed
             self.catch_up()
 
     def catch_up(self) -> None:
@@ -108,33 +145,49 @@ class Copier:
     async def copy_catalog(self) -> None:
         """Return once the packs have every experiment and credential as this server has it."""
         async with self._turn:
-            catalog = self._catalog
-            before, revision = catalog.restoration.revisions_before, catalog.guard[CATALOG]
-            items: dict[str, object] = {EXPERIMENTS + name: each for name, each in catalog.histories.items()}
+            catalog, begins = self._catalog, self._begins
+            if not (catalog.revision and catalog.restoration.done):
+                return
+            items: dict[str, object] = {RESTORE: catalog.restoration}
+            items |= {ROLLBACK: catalog.rollback} if catalog.rollback != Rollback() else {}
+            items |= {EXPERIMENTS + name: each for name, each in catalog.histories.items()}
             items |= {CREDENTIALS + id: each for id, each in catalog.access.credentials.items()}
-            news = {key: it for key, it in items.items() if _differs(it, self._copied.get((before, key)))}
-            if news and catalog.restoration.done:
-                entries = {key: (revision, _stored(item)) for key, item in news.items()}
-                await store_copy(self._store.put, MetadataCopy(before, self._now_us(), entries))
-                self._copied |= {(before, key): item for key, item in news.items()}
+            if news := {
+                key: it for key, it in items.items() if _differs(it, self._copied.get((begins, key)))
+            }:
+                entries = {key: (catalog.guard[CATALOG], _stored(item)) for key, item in news.items()}
+                copy = copy_of(catalog.restoration, catalog.rollback, self._now_us(), entries)
+                is_whole = len(news) == len(items) and not catalog.broken
+                await store_copy(self._store.put, replace(copy, is_whole=is_whole))
+                self._copied |= {(begins, key): item for key, item in news.items()}
 
     async def copy_the_rest(self, with_heads: bool = False) -> None:
-        """The retention, the homes, and who did what to the install."""
-        if not (restoration := self._catalog.restoration).done:
+        """The retention, the homes, the servers that were removed, and who did what to the install."""
+        restoration, rollback, begins = self._catalog.restoration, self._catalog.rollback, self._begins
+        if not (self._catalog.revision and restoration.done):
             return
-        before, at_us = restoration.revisions_before, self._now_us()
-        read = await self._meta.transact(read=[RETENTION, HOMES, f"{ACTS}install/", *[HEADS] * with_heads])
+        at_us, keys = self._now_us(), [RETENTION, HOMES, REMOVED, f"{ACTS}install/", *[HEADS] * with_heads]
+        read = await self._meta.transact(read=keys)
         entries = {
             key: (entry.revision, entry.value)
             for key, entry in read.entries.items()
-            if self._copied.get((before, key)) != entry.revision
+            if self._copied.get((begins, key)) != entry.revision
         }
         if entries or with_heads:
             period = policy_in(read).period if with_heads else None
-            await store_copy(self._store.put, MetadataCopy(before, at_us, entries, period))
-            self._copied |= {(before, key): revision for key, (revision, _) in entries.items()}
+            copy = replace(copy_of(restoration, rollback, at_us, entries), period=period)
+            await store_copy(self._store.put, copy)
+            self._copied |= {(begins, key): revision for key, (revision, _) in entries.items()}
         if with_heads:
-            self._heads_due_s = _now_s() + HEADS_EVERY_S
+            self._heads_due_s = {begins: _now_s() + HEADS_EVERY_S}
+
+    @property
+    def _begins(self) -> int:
+        return history_begins(self._catalog.restoration, self._catalog.rollback)
+
+    @property
+    def _are_heads_due(self) -> bool:
+        return _now_s() >= self._heads_due_s.get(self._begins, -math.inf)
 
     def _now_us(self) -> int:
         return now.low_us if (now := self._catalog.now()) else 0
@@ -147,6 +200,8 @@ def _differs(item: object, copied: object) -> bool:
 
 
 def _stored(item: object) -> bytes:
+    if isinstance(item, Restoration | Rollback):
+        return msgspec.msgpack.encode(item, order="deterministic")
     return item.stored() if isinstance(item, History) else msgspec.json.encode(item)
 
 

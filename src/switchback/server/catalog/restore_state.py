@@ -20,9 +20,10 @@ from switchback.wire.frames import decode
 CATALOG = "catalog"
 RESTORE = "restore"
 ROLLBACK = "rollback"
+RESTORED_FOLDER = "restored-"
 REBUILD = "its own packs"
 """In place of a backup's id."""
-UNFINISHED = "This install is waiting for `switchback restore` to finish."
+UNFINISHED = "This install is waiting for `switchback restore` or `switchback rebuild` to finish."
 
 
 class Restoration(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,14 +39,20 @@ class Restoration(msgspec.Struct, frozen=True, kw_only=True):
     """Added to the store's revision in grants, so that they outrank every grant of the lost history."""
     apart: bool = False
     """It has its own folder in a bucket, so its retention deletes nothing of the history before it."""
+    folder_us: int = 0
+    """A rebuild goes on in the folder of the restore of that time."""
+    opened: int | None = None
+    """A rebuild that lost nothing keeps the opening, so nodes keep their halts, and can show a rollback."""
 
     @property
     def bucket_folder(self) -> str:
-        return f"restored-{self.at_us}" if self.apart else ""
+        return folder_of(self.at_us if self.apart else self.folder_us)
 
     @property
     def opening(self) -> int:
         """For grants. An experiment that began before it came from a backup, so that of `init` is no date."""
+        if self.opened is not None:
+            return self.opened
         return self.at_us if self.backup else -self.revisions_before
 
     @property
@@ -69,13 +76,15 @@ class Rollback(msgspec.Struct, frozen=True, kw_only=True):
     """Takes the place of the restoration's. A node with an earlier grant shows only what is known already."""
     answered_us: int = 0
     """When the lost history last answered the witness. 0 once `ingest.sealed_again` has done its work."""
+    rebuilt_before: int = 0
+    """As `revisions_before`, for a rebuild that found that ahead of the time. It excuses no witness."""
 
     def counting_on(self, revision: int, now_us: int) -> "Rollback":
         """From past every revision of the lost history. No store makes one each microsecond."""
-        return replace(self, revisions_before=max(now_us, revision + _MOST_LOST_REVISIONS))
+        return replace(self, revisions_before=max(now_us, revision + MOST_LOST_REVISIONS))
 
 
-_MOST_LOST_REVISIONS = 10**9
+MOST_LOST_REVISIONS = 10**9
 """Time is no bound if a wall clock was ahead at `init`."""
 _rollbacks = msgspec.msgpack.Decoder(Rollback)
 _NEVER_RESTORED = Restoration(done=True)
@@ -94,7 +103,18 @@ def rollback_in(outcome: Outcome) -> Rollback:
 
 def ranked(store_revision: int, restoration: Restoration, rollback: Rollback) -> int:
     """As grants give it."""
-    return store_revision + max(restoration.revisions_before, rollback.revisions_before)
+    return store_revision + max(
+        restoration.revisions_before, rollback.revisions_before, rollback.rebuilt_before
+    )
+
+
+def history_begins(restoration: Restoration, rollback: Rollback) -> int:
+    """Added to the store's revisions in packs. What a rollback lost stays in a bucket, and ranks lower."""
+    return max(restoration.revisions_before, rollback.at_us)
+
+
+def folder_of(restored_us: int) -> str:
+    return f"{RESTORED_FOLDER}{restored_us}" if restored_us else ""
 
 
 def revisions_before(read: Read) -> int | None:

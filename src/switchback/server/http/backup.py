@@ -18,12 +18,12 @@ from switchback.log.retention import RETENTION
 from switchback.metadata.audit_trail import ACTS
 from switchback.metadata.store import MetaStore
 from switchback.metadata.transaction import Transaction, checked
-from switchback.schedule.versions import decode_history
 from switchback.segments import pack as packs
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.https import ROOT
 from switchback.segments.store import Ref, SegmentStore
 from switchback.server.catalog.catalog import CREDENTIALS, EXPERIMENTS, Catalog
+from switchback.server.catalog.copies import without_webhook
 from switchback.server.catalog.restore_state import RESTORE, ROLLBACK, ranked, restoration_in, rollback_in
 from switchback.server.http.base import require_admin
 from switchback.server.http.routes import get, post
@@ -42,14 +42,6 @@ _transactions = msgspec.msgpack.Decoder(Transaction)
 class _Reader(msgspec.Struct, frozen=True):
     reads_format: int = 0
     """The latest ledger format that the caller knows. It must read checkpoints to find what they lead to."""
-
-
-def _without_webhook(stored: bytes) -> bytes:
-    """Its address is often a secret. A restore ends every experiment, so none needs it."""
-    with suppress(FormatError):
-        if (history := decode_history(stored)).webhook:
-            return msgspec.structs.replace(history, webhook="").stored()
-    return stored
 
 
 class _MemoryFirst:
@@ -91,11 +83,11 @@ def routes(
         rollback = rollback_in(outcome)
         return Snapshot(
             install=install,
-            restored_us=rollback.at_us or restoration.at_us,
+            restored_us=max(rollback.at_us, restoration.at_us),
             revision=ranked(outcome.revision, restoration, rollback),
             at_us=catalog.known_now().high_us,
             entries={
-                key: _without_webhook(entry.value) if key.startswith(EXPERIMENTS) else entry.value
+                key: without_webhook(entry.value) if key.startswith(EXPERIMENTS) else entry.value
                 for key, entry in outcome.entries.items()
                 if key not in (RESTORE, ROLLBACK)
             },

@@ -5,7 +5,7 @@ import contextlib
 import functools
 import re
 from collections.abc import Awaitable, Callable
-from typing import cast
+from typing import TYPE_CHECKING, cast
 
 import msgspec
 from aiohttp import web
@@ -16,9 +16,11 @@ from switchback.segments.replicated.channel import SHARES_BUFFER, UPGRADE, Chann
 from switchback.segments.replicated.https import ROOT
 from switchback.segments.replicated.local import LocalPacks
 from switchback.segments.replicated.write_buffer import WriteBuffer, open_offered
-from switchback.segments.store import SegmentKind
 from switchback.service.standing_calls import take_over
 from switchback.wire.frames import decode
+
+if TYPE_CHECKING:
+    from switchback.segments.s3 import S3Segments
 
 BODY_TIMEOUT_S = 60.0
 _PLACE = msgspec.msgpack.Decoder(Place)
@@ -92,17 +94,22 @@ def routes(local: LocalPacks) -> list[web.RouteDef]:
     ]
 
 
-def bucket_routes(require_room: Callable[[SegmentKind], Awaitable[None]]) -> list[web.RouteDef]:
+def bucket_routes(bucket: "S3Segments") -> list[web.RouteDef]:
     """A server that keeps its packs in a bucket may need room on its disk too."""
 
     async def probe(_: web.Request) -> web.Response:
         try:
-            await require_room("raw")
+            await bucket.require_room("raw")
         except UnavailableError as error:
             return web.Response(status=507, text=str(error))
         return web.Response()
 
-    return [web.post(ROOT + "/probe", probe)]
+    async def put_back(request: web.Request) -> web.Response:
+        """Before a rebuild, which alone knows the folder that the recent objects belong in."""
+        await bucket.in_folder(await request.text()).settle(0)
+        return web.Response()
+
+    return [web.post(ROOT + "/probe", probe), web.post(ROOT + "/put-back", put_back)]
 
 
 async def _serve(

@@ -25,7 +25,6 @@ from switchback.ledger import lost, sealing
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.shards import FIRST
 from switchback.server.catalog.catalog import ROLLED_BACK, Catalog
-from switchback.server.catalog.restore_state import REBUILD
 from switchback.server.ingest.errands import Errand, ErrandList, Stores
 from switchback.wire.messages import Hello
 
@@ -88,7 +87,7 @@ class RollbackCheck:
         answered, catalog = hello.answered, self._catalog
         if answered is None or answered.next_seq <= next_seq:
             return False
-        is_ours = answered.opening == catalog.restoration.opening or catalog.restoration.backup == REBUILD
+        is_ours = answered.opening == catalog.restoration.opening
         if not is_ours or answered.revision < catalog.rollback.revisions_before:
             return False
         # The key changes with the servers' token, so a signature is asked for only where it must be.

@@ -17,7 +17,7 @@ from switchback.clock import SECOND_US
 from switchback.ledger import lost, rewind, sealing
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Join, Mark, Open, Resume, Rewind, Split, Step, Unlist, Upgrade
-from switchback.ledger.seal import LATEST_FORMAT, Report
+from switchback.ledger.seal import LATEST_FORMAT, Report, Seal
 from switchback.ledger.sources import away_from_us, uncounted_from_us
 from switchback.ledger.split import upper_half
 from switchback.ledger.targets import CacheTrouble
@@ -28,6 +28,7 @@ from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import Lane, SegmentKind
 from switchback.server.catalog.catalog import Catalog
+from switchback.server.catalog.restore_state import history_begins
 from switchback.server.feed_messages import AttachAgain
 from switchback.server.ingest import joint_sealing, limits, old_agents
 from switchback.server.ingest.archiver import Archiver
@@ -105,8 +106,6 @@ class Shard:
         self._archiver = Archiver(self._errands)
         self._siblings = Siblings(log, self._errands)
         self._rollback = RollbackCheck(ledger, catalog, self._errands, server_token)
-        self._rollback_us = 0
-        """Of the last that was known at its last step."""
         self._splitting = Splitting()
         self._ready_blocks: dict[str, int] = {}
         self._left_us = dict.fromkeys(ledger.state.roster.streams, ledger.state.worked_us)
@@ -123,6 +122,10 @@ class Shard:
         """Its log so far is of an older format, which no later owner should have to replay."""
         head = self.log.head
         return self.ledger.owes_upgrade and (head.tail or head.checkpoint) is not None
+
+    @property
+    def _history_begins(self) -> int:
+        return history_begins(self._catalog.restoration, self._catalog.rollback)
 
     def resume(self) -> None:
         """The time since the last step was an outage."""
@@ -196,8 +199,9 @@ class Shard:
 
     def may_commit(self, ready: Ready) -> bool:
         """Ask again if the catalog has changed since the step was taken."""
-        was_taken_before = self._rollback_us != self._catalog.rollback.at_us
-        return self.plans_due(ready.at_us) == [] and not (was_taken_before and ready.reports)
+        knew_of_rollback = self.log.revisions_before == self._history_begins
+        seals = any(isinstance(report, Seal) for report in ready.reports)
+        return (knew_of_rollback or not seals) and self.plans_due(ready.at_us) == []
 
     def awaited_back(self) -> list[str]:
         """Its seals wait until one of these streams has returned."""
@@ -266,7 +270,6 @@ class Shard:
 
     def _new_step(self) -> StepBuilder:
         step = StepBuilder(self.ledger, self._archiver, self._catalog.rounding(self.cluster))
-        self._rollback_us = self._catalog.rollback.at_us
         step.admits, step.sign = self._rollback.admits, self._rollback.sign
         return step
 
@@ -342,7 +345,7 @@ class Shard:
         state, draft, reports = self.ledger.state, None, step.merged_reports()
         if step.records or state_before or must_log or marks:
             logged = Step(state.at_us, state.worked_us, step.records)
-            self.log.revisions_before = self._catalog.restoration.revisions_before
+            self.log.revisions_before = self._history_begins
             draft = self.log.draft(
                 logged, reports, state_before, self._ready_blocks, state.parts, step.totals, upper
             )
@@ -410,9 +413,7 @@ class Shard:
         nodes: dict[tuple[str, bool], list[str]] = {}
         for mark in marks:
             entry = state.roster.streams.get(mark.stream)
-            marked.append(
-                entry.ended_us is None if entry else mark.gone and state.callbacks.can_retire(mark.stream)
-            )
+            marked.append(entry.ended_us is None if entry else mark.gone and state.can_retire(mark.stream))
             if marked[-1]:
                 nodes.setdefault((mark.by or "", mark.gone), []).append(entry.node if entry else mark.stream)
                 step.apply(mark)

@@ -154,7 +154,8 @@ def of_homes(assignment: Assignment, servers: Sequence[ServerStatus]) -> list[Co
     out = [region for region, home in homes.items() if not home.is_safe(working)]
     text = (
         f"The clusters at home in {listed(out)} acknowledge and seal nothing until servers work in two zones "
-        "there. Their nodes spool. If those servers are gone for good, `switchback remove` them."
+        "there. Their nodes spool. If those servers are gone for good, `switchback remove` them, and then "
+        "run `switchback give-up`."
     )
     return [Concern("install", text, urgent=True)] if out else []
 

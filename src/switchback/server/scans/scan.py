@@ -25,7 +25,7 @@ from switchback.log.chain import (
     read_reports,
     read_since,
 )
-from switchback.log.expiry import Stretch, whole_stretches
+from switchback.log.expiry import Stretch, whole_since_us, whole_stretches
 from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import History
@@ -199,4 +199,6 @@ async def replay_since(
             assert checkpoint
             if (date_us := (await read_chapter(store, checkpoint)).date_us(scan.history.name)) >= since_us:
                 raise
+            if await whole_since_us(store, head, date_us, scan.expiry) > date_us:
+                raise  # What came before has expired, which is not why this fails.
             since_us = date_us
