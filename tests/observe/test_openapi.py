@@ -89,12 +89,13 @@ def test_the_server(one_server, tmp_path):
     api.ask("POST", "/v1/alertmanager", {"alerts": [{"status": "firing"}]})
     api.ask("POST", ROOT + "/halt", name="e")
     api.ask("POST", "/v1/retention", {"keep_us": None})
+    api.ask("POST", "/v1/homes", {"homes": {}})
     api.ask("POST", "/v1/clock", {})
     _, issued = api.ask("POST", "/v1/credentials", {"sha256": token_hash("one"), "role": "reader"})
     api.ask("POST", "/v1/credentials/{id}/rotate", {"sha256": token_hash("two")}, id=issued["id"])
     api.ask("POST", "/v1/credentials/{id}/revoke", id=issued["id"])
     assert api.succeeded == api.operations
-    assert not re.search("/(launch|homes|rebuild|give-up)", " ".join(api.document["paths"]))
+    assert not re.search("/launch", " ".join(api.document["paths"]))
 
 
 def test_no_route_of_the_api_goes_undescribed():
