@@ -79,7 +79,7 @@ class Readings:
 
 
 def _failures(seal: Seal) -> tuple[float, float]:
-    deaths = (seal.deaths.count if seal.deaths else 0) + (seal.vanished.kept if seal.vanished else 0)
+    deaths = (seal.deaths.count if seal.deaths else 0) + (seal.vanished.count if seal.vanished else 0)
     requests = seal.requests
     return deaths, requests.unrecorded / requests.begun if requests and requests.begun else math.nan
 
