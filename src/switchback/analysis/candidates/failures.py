@@ -13,6 +13,7 @@ from switchback.analysis.checks.by_arm import Lean
 
 CLEAR_LEVEL, LAST_LEVEL, SUSPECT_LEVEL = 0.002, 0.02, 0.1
 """Of the sign test. The first takes nine rounds against none, and the second, when time is up, six."""
+WARY_ROUNDS = 8
 SAME_SHARE = 1e-4
 """Shares of unrecorded requests that are so close are alike."""
 
@@ -37,6 +38,8 @@ def is_failing(found: Iterable[Lean], is_over: bool) -> bool:
     return any(lean.chance <= (LAST_LEVEL if is_over else CLEAR_LEVEL) for lean in found)
 
 
-def is_suspect(found: Iterable[Lean]) -> bool:
-    """Two rounds against none are enough, since a screen can be over in two."""
+def is_suspect(found: Iterable[Lean], rounds: int) -> bool:
+    """A screen can be over in two rounds, so at first it is enough to fail as often as control."""
+    if rounds < WARY_ROUNDS:
+        return any(lean.own >= max(lean.other, 1) for lean in found)
     return any(lean.chance <= SUSPECT_LEVEL or lean.own >= 2 * lean.other + 2 for lean in found)

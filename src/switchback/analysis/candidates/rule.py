@@ -70,11 +70,11 @@ class _Look:
             name: "failing" for name in failures if is_failing(failures[name], is_over)
         }
         dropped |= dict.fromkeys(self._harming_guardrails(), "guardrail")
+        suspects = {name for name in measured if not is_over and is_suspect(failures[name], len(rounds))}
         if dropped.keys() >= set(measured):  # The verdict on the best of them will say so.
-            dropped = {}
-        contenders = [name for name in measured if name not in dropped]
-        trusted = [name for name in contenders if is_over or not is_suspect(failures[name])]
-        if (behind := self._behind(trusted or contenders)) is None:
+            dropped, suspects = {}, set()
+        contenders = [name for name in measured if name not in dropped and name not in suspects]
+        if not contenders or (behind := self._behind(contenders)) is None:
             return None
         kept = self._experiment.keep if last.stay == 1 and (screen.long_stay > 1 or not is_over) else ()
         for name, gap in behind.items():
