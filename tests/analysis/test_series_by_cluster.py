@@ -66,6 +66,11 @@ def test_a_guardrail_does_not_vouch_for_a_cluster_whose_requests_nothing_measure
     assert (found.verdict, first in found.headline) == ("withheld" if lacks else "better", lacks)
 
 
+def test_a_count_that_falls_may_be_hung_requests_so_it_is_withheld_with_the_remedy_for_queries():
+    found, _ = answer(ERRORS, lambda _, arm: {"ms": 100, "guard": 300 - 100 * arm})
+    assert found.verdict == "withheld" and "a series that counts requests" in " ".join(found.next_steps)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The busiest metric stands for the requests.")
 def test_a_treatment_that_saves_queries_has_not_lost_requests():
     found, _ = answer(ERRORS, lambda _, arm: {"ms": 100, "guard": 300 - 100 * arm})

@@ -81,15 +81,6 @@ async def test_a_candidate_that_cannot_be_applied_does_not_win():
     assert concern.text.startswith("a lost lfu block")
 
 
-async def test_a_screen_that_a_restore_stopped_has_ended():
-    screen = await Screened().start()
-    await screen.run(4)
-    stopped = changes.end_by_restore(screen.history, dict.fromkeys("abcd", 4), screen.world.now_us)
-    found = await screen.reader.analyze(stopped, results)
-    assert found.next_steps == ("Test the leading candidates in a new experiment.",)
-    assert found.headline.startswith("Do not ship") and not found.running
-
-
 async def test_an_outage_does_not_use_up_the_screens_time():
     screen = Screened(lambda *_: None if 2 < screen.block <= 18 else {"ms": 10})
     await screen.start(weights={"a": 1.0, "b": 1.0})
@@ -179,6 +170,7 @@ async def test_a_screen_that_a_restore_stopped_is_not_given_up():
     stopped = changes.end_by_restore(screen.history, dict.fromkeys("abcd", 4), screen.world.now_us)
     found = await screen.reader.analyze(stopped, results)
     assert found.next_steps == ("Run `switchback resume eviction`.",)
+    assert found.headline.startswith("Do not ship") and not found.running
 
 
 @pytest.mark.parametrize("name", ["/half-a-point", "/spoiler"])

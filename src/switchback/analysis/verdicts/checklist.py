@@ -45,12 +45,12 @@ OF_THE_RUN = (
     "unreported",
     "set_aside",
     "crashes",
-    "shared",
     "deaths",
     "hangs",
     "hang_ups",
     "absent_series",
     "unhealed",
+    "shared",
     "untested",
     "rare_harm",
 )
