@@ -20,6 +20,8 @@ All restore with the same seals, pass `audit`, and export every row of the open 
 
 ## The closed commands
 
+They have [since been opened](copies-of-the-metadata.md). This was the plan.
+
 `rebuild`, `give-up`, `resume` and `homes` have their library code, and the tests that call it in the simulation. No command, route or message leads to them.
 
 **No server copies the metadata into packs.** We weighed leaving the `Copier` on, so that a later `rebuild` could use today's packs. But the copies hold webhooks, which 0.7.0 keeps out of
