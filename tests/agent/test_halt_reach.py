@@ -34,6 +34,18 @@ def test_halt_returns_with_the_cache_on_control(rig):
     assert rig.json("halt", "e")["exposures"] == [] and pool_size(rig) == 4
 
 
+def test_pause_returns_with_the_cache_on_control_or_names_it(rig):
+    agent = pool_agent(rig, rig.create(arms=POOLS))
+    until(lambda: pool_size(rig) == 16)
+    assert rig.json("pause", "e")["exposures"] == {"e": []} and pool_size(rig) == 4
+    rig.cli("resume", "e")
+    until(lambda: pool_size(rig) == 16)
+    kill_with_its_watchdog(agent)
+    paused = rig.cli("pause", "e", "--json", check=False)
+    assert paused.returncode == 1 and pool_size(rig) == 16
+    assert [each["name"] for each in json.loads(paused.stdout)["exposures"]["e"]] == ["pool"]
+
+
 @pytest.mark.parametrize("fate", ["frozen", "killed"])
 def test_halt_names_what_it_cannot_reach_and_fails_also_for_a_halt_credential(rig, fate):
     cluster = rig.create(arms=POOLS)

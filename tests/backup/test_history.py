@@ -125,7 +125,7 @@ def test_a_restore_denies_only_what_no_node_can_have_run(restored_s, ending):
 
 
 def test_a_restore_says_on_what_the_end_of_treatment_rests():
-    ended = SimpleNamespace(loss=end_by_restore(logs.history(), {}, logs.T0 + 10 * logs.S).loss)
+    ended = SimpleNamespace(name="e", loss=end_by_restore(logs.history(), {}, logs.T0 + 10 * logs.S).loss)
     assert "unless an edit after the backup lengthened the lease" in standing(ended, "restored")
 
 

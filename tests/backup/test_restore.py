@@ -223,7 +223,7 @@ def test_an_experiment_is_resumed_with_the_nodes_that_lived_through_the_restore(
         sealed_everywhere("e", max(block for _, block in seals("e")) + 1)
         install.kill("s1")
         shutil.rmtree(install.folder / "data")
-        cli("restore", tmp_path / "backup", install.folder)
+        assert "switchback resume" in cli("restore", tmp_path / "backup", install.folder).stdout
         assert "`switchback resume e`" in cli("status").stdout
         restored = seals("e")
         until(lambda: all(node.stats().connected for node in nodes))

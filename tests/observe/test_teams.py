@@ -63,12 +63,19 @@ def test_a_team_sees_and_changes_nothing_of_anothers(one_server, cli, tmp_path):
                 assert "hidden" not in text.replace(" hidden", ""), path  # The attribute of HTML
                 assert (status == 403) == path.startswith(FOR_THE_INSTALL), path
                 seen.append(text)
+            elif path in ("/v1/pause", "/v1/alertmanager", "/v1/resume"):
+                alerts = {"alerts": [{"status": "firing"}]} if "alert" in path else {}
+                status, _, text = api.answer(method, path, alerts)
+                assert status == 200 and "hidden" not in text, path
             elif "{name}" not in path and "{cluster}" not in path and path != "/v1/experiments":
                 assert api.answer(method, path.format(id="x"), body)[0] == 403, path
             if ("{name}" in path or "{cluster}" in path) and not path.endswith("/apply"):
-                for name in ["hidden"] + ["shared"] * (not path.endswith(("/halt", "/exposure"))):
+                for name in ["hidden"] + ["shared"] * (not path.endswith(("/halt", "/exposure", "/pause"))):
                     status = api.answer(method, path.format(name=name, cluster="hidden-1", block=0), body)[0]
                     assert status == (404 if "{name}" in path else 403), (path, name)
+        assert api.answer("GET", "/v1/receipts?experiment=hidden")[0] == 404
+        assert "hidden" not in api.answer("GET", "/v1/receipts?experiment=shared&explain=1")[2]
+        assert '"pause"' not in cli("history", "hidden", "--json").stdout
         assert "a-empty" in "".join(seen) and "hidden-" not in "".join(seen)
         assert "hidden" not in as_team("status", check=False).stdout + as_team("history").stdout
         assert "hidden" not in as_team("results", "hiden", check=False).stderr

@@ -175,3 +175,23 @@ def test_they_report_through_failovers_and_hear_a_halt(
 
     until(lambda: sum(sum(seal["counts"].values()) for seal in seals()) == 3 * NODES * ROWS)
     assert not any(seal["missing"] for seal in seals())
+
+
+def test_those_of_the_last_release_obey_a_pause_and_its_end_and_confirm_nothing(
+    one_server, cli, tmp_path, monkeypatch
+):
+    old_sdk = built("0.7.0", tmp_path)
+    create(cli, tmp_path, monkeypatch)
+    with subprocess.Popen([sys.executable, "-c", PROGRAM], cwd=old_sdk, **PIPES) as app:
+
+        def wait_for(status):
+            print(status, file=app.stdin, flush=True)
+            assert app.stdout.readline()
+
+        wait_for("CONFIRMED")
+        paused = cli("pause", "e", "--reason", "paged", check=False)
+        assert paused.returncode == 1 and paused.stderr.count(f"reached {NODES // 3} nodes of") == 3
+        wait_for("SUSPENDED")
+        cli("resume", "e")
+        wait_for("CONFIRMED")
+    assert app.returncode == 0

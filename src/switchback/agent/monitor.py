@@ -17,6 +17,7 @@ from switchback.clock import SECOND_US
 from switchback.service.exposition import EXPOSITION, Scrape
 from switchback.service.http import Health
 from switchback.service.openapi import Operation, described, document
+from switchback.wire.stops import stops_in
 from switchback.wire.vouch import Vouch
 
 _ABOUT = "OFREP to decide, and a batched call to record. The token is needed only if the agent was given one."
@@ -143,7 +144,7 @@ class Monitor:
             grant.name: grant.name in confirmed
             for grant in self._stream.grant_state.experiments
             for run in grant.runs
-            if not grant.halted
+            if not stops_in(grant)
             and any((grant.name, run.version) not in observer.unaffected for observer in observers)
             and 0 <= (now_us - grant.start_us) // grant.block_us - run.first_block < len(run.arms)
         }

@@ -23,6 +23,10 @@ def pause_name(experiment: str, id: str) -> str:
     return f"{experiment}/{id}"
 
 
+def is_pause(stop: str) -> bool:
+    return "/" in stop
+
+
 def is_stop_of(experiment: str, stop: str) -> bool:
     return stop == experiment or stop.startswith(pause_name(experiment, ""))
 

@@ -6,7 +6,6 @@ from typing import NamedTuple
 from switchback.analysis.report import DO_NOT_SHIP, HALT, KEEP_RUNNING
 from switchback.api.blocks import Story
 from switchback.api.status import Phase, ServerStatus
-from switchback.schedule.durations import format_second
 from switchback.schedule.pauses import Pause
 from switchback.schedule.plan import KEPT
 from switchback.schedule.views import Summary
@@ -113,8 +112,10 @@ def given_reason(reason: str) -> str:
 def pause_sentence(pauses: Sequence[Pause]) -> str:
     """Of those in force. Empty if there are none."""
     told = [
-        f"Paused on {each.where} since {format_second(each.from_us)}, {each.until}, {each.who_and_why}."
-        + " That is not committed yet." * (each.stored_us is None)
+        f"Paused on {each.where} since {instant(each.from_us)}, "
+        f"until {instant(each.ends_us) if each.ends_us else 'it is resumed'}, {each.who_and_why}."
+        + " That is not committed yet."
+        * (each.stored_us is None)
         for each in pauses[-NAMED:]
     ]
     more = len(pauses) - len(told)

@@ -17,7 +17,7 @@ from switchback.timing import BATCH_INTERVAL_US, batch_interval_us
 from switchback.wire.limits import MAX_CANDIDATES, MAX_EXPERIMENTS
 from switchback.wire.messages import ExperimentGrant, Grant, GrantedRun
 from switchback.wire.replacements import as_meant
-from switchback.wire.stops import is_stop_of, paused, stops_in
+from switchback.wire.stops import is_pause, is_stop_of, paused, stops_in
 from switchback.wire.vouch import CacheReport
 
 
@@ -123,9 +123,7 @@ class LinkState:
 
     def take_halts(self, names: Collection[str], now_us: int) -> None:
         """The listener hears of them as a grant, whose leases end when the last one's did."""
-        for one in self.grant.experiments if self.grant else ():
-            pauses = (each for each in names if each != one.name and is_stop_of(one.name, each))
-            self._pauses_heard_us |= dict.fromkeys(pauses, now_us)
+        self._pauses_heard_us |= dict.fromkeys(filter(is_pause, names), now_us)
         if self.grant and (halted := self._with_halts(self.grant, names, now_us)) != self.grant:
             age_us = now_us - self.granted_us
             aged = (replace(one, lease_us=max(0, one.lease_us - age_us)) for one in halted.experiments)

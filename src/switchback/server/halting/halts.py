@@ -15,7 +15,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Callable, Mapping
-from functools import partial
+from functools import lru_cache, partial
 
 import msgspec
 from msgspec.structs import replace
@@ -64,6 +64,12 @@ class LastRead(msgspec.Struct, frozen=True):
     credentials: tuple[Credential, ...] = ()
     experiments: dict[str, KnownExperiment] = {}
     """Those that have not ended."""
+
+
+@lru_cache(1024)
+def _covered(pause: Pause, clusters: frozenset[str]) -> frozenset[str]:
+    """Every briefing has these."""
+    return frozenset(filter(pause.covers, clusters))
 
 
 @contextlib.asynccontextmanager
@@ -148,7 +154,7 @@ class Halts:
         pauses = [(name, pause) for name, one in known.items() for pause in one.pauses]
         pauses += (one.pause for one in waiting.values() if one.pause and not self._is_stored("", one))
         return {name: known[name].clusters if name in known else None for name in halted} | {
-            pause_name(name, pause.id): frozenset(filter(pause.covers, known[name].clusters))
+            pause_name(name, pause.id): _covered(pause, known[name].clusters)
             for name, pause in pauses
             if name in known
         }

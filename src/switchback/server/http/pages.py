@@ -48,6 +48,7 @@ def routes(
         found = [
             c for c in status.attention if history.name in c.experiments or (c.holds_up_all and not is_over)
         ]
+        found = [each for each in found if each.kind != "verdict"]  # Its standing tells of a pause.
         return found if is_over else [*found, *concerns.of_busy(status.servers)]
 
     async def standing(request: web.Request) -> Standing:

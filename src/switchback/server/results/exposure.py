@@ -100,7 +100,7 @@ def _of_unheard(
     news, asked_us = "jump of fleet time" if history.halted_us is None else "halt", history.halted_us
     if pause:
         news, asked_us, end_us = "pause", pause.from_us, history.pause_leases_end_us(pause)
-        until = instant(end_us) if end_us else "a lease after the pause is committed"
+        until = instant(end_us) if end_us else "one lease after its commit"
     named = sorted(name for each in known for name in each.named)
     pending = asked_us is not None and now_us < asked_us + HEARD_WITHIN_US
     if history.loss:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from switchback.api.checks import Exposure
 from switchback.api.status import Concern
 from switchback.clock import SECOND_US
-from switchback.schedule.durations import format_instant, format_second
+from switchback.schedule.durations import format_instant
 from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import LEASE_RANGE_US
 from switchback.schedule.versions import History
@@ -17,6 +17,7 @@ from switchback.server.catalog.catalog import Catalog
 from switchback.server.results.exposure import HEARD_WITHIN_US, exposures, joined_after_backup
 from switchback.server.results.owners import SelfReport, served_clusters
 from switchback.server.results.reach import is_leased
+from switchback.wording.format import instant
 from switchback.wording.states import pause_sentence
 
 _TOLD = 5
@@ -68,7 +69,8 @@ def of_pauses(catalog: Catalog, reports: Sequence[SelfReport]) -> Iterator[Conce
         resume = shlex.join(["switchback", "resume", name])
         if history.can_resume and now.middle_us < history.experiment.end_us:
             text = (
-                f"A restore has paused {name}. It can go on from {format_second(history.all_leases_end_us)}."
+                f"A restore has paused {name}. It can go on from {instant(history.all_leases_end_us)}. "
+                "Any halt that followed the backup is forgotten, so ask first."
             )
             yield Concern("verdict", text, resume, experiments=[name])
         elif pauses := [*history.paused(now.middle_us), *catalog.unstored_pauses(name)]:
