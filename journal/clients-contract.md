@@ -31,3 +31,16 @@ A child whose `on_flip` waits for its parent's event loop stays a limit. [Runnin
 
 The guard of a relay's files now covers every map of a spool. The page turns into private zeros, its checksum fails, and its rows are declared dropped. The handler also deletes the file,
 or else an adopter would take its older rows for all. A child whose slots fail starts a stream of its own. It was tried by truncation, and not on a full Btrfs disk.
+
+## A relay that is down during a deploy
+
+One such outage of 10 s had withheld a sound run "for data lost under strain". We repeated it seven times, with one relay and two Go processes that were both replaced meanwhile.
+No seal had a loss, a late row or a death, and that objection did not come back.
+
+| Run | Shipped | Withheld as contaminated |
+|---|---|---|
+| 24 blocks of 3 s | 3 | 1, with 2.2% of treatment's requests on control |
+| 12 blocks of 60 s | 1, whose outage was on control | 2, with 2.6% |
+
+Those requests did run control, and the method allows 1.25%. A table that lasts longer would not help, since a process that starts with no relay has none, and it would delay every halt.
+So the client is unchanged. By arithmetic, such an outage of a whole fleet is within the limit once treatment has run for 14 minutes.

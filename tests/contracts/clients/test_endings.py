@@ -114,3 +114,17 @@ def test_a_process_dies_once_however_many_nodes_it_has_closed(fleet, platform):
     take(client, "close")
     take(client, "exit:1")
     assert fleet.deaths() == ["it"]
+
+
+@pytest.mark.parametrize("kind", ["relayed-python", "go", "java"])
+def test_a_deploy_while_the_relay_is_down_loses_nothing_and_is_no_death(fleet, platform):
+    old, new = fleet.client(name="old"), fleet.driver()
+    fleet.stop_relay()
+    assert new.connect(cluster="cache-01", name="new")
+    old.serve(count=5)
+    new.serve(first=5, count=5)
+    old.clean_up(seconds=0.1)
+    take(old, "SIGTERM")
+    fleet.start_relay()
+    assert new.ready() and new.finish() and new.end() and fleet.deaths() == []
+    assert platform.values() == list(range(10)) and not told(platform, "dropped")

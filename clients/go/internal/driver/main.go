@@ -44,7 +44,8 @@ func (d *driver) onFlip(experiment, arm string, settings switchback.Settings) er
 }
 
 func (d *driver) run(c command) any {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(c.Seconds*float64(time.Second)))
+	patience := time.Duration(c.Seconds * float64(time.Second))
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	switch c.Do {
 	case "connect":
@@ -85,7 +86,9 @@ func (d *driver) run(c command) any {
 		return d.node.Finish(ctx) == nil
 	case "clean_up":
 		d.cleanUp = func() {
-			if d.node.Close(context.Background()); c.Fails {
+			ctx, cancel := context.WithTimeout(context.Background(), patience)
+			defer cancel()
+			if d.node.Close(ctx); c.Fails {
 				log.Fatal("planted")
 			}
 		}
