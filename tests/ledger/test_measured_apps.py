@@ -12,9 +12,11 @@ from tests.ledger.driver import T0, Driver, S, plan, us
 
 
 class Cluster(Driver):
-    def __init__(self, format=LATEST_FORMAT):
+    def __init__(self, format=LATEST_FORMAT, is_read=True):
         super().__init__(format)
         self.at(60).open(1)
+        if is_read:
+            self.apply(Join("store", "store", "source", us(50)))
 
     def report(self, stream, lived, *sure, idle=(), applies=True, arm=Arm.TREATMENT):
         self.at(lived[1])
@@ -61,6 +63,10 @@ def test_a_deploy_costs_only_a_slow_start(sure_s, more, is_unlisted):
 
 def test_nothing_is_asked_of_apps_while_none_applies_it():
     assert Cluster().report("a", (50, 125), applies=False).unconfirmed() == []
+
+
+def test_nor_while_nothing_reads_series():
+    assert Cluster(is_read=False).report("a", (50, 125)).unconfirmed() == []
 
 
 @pytest.mark.parametrize(("drives", "is_asked"), [(("pool",), False), (("other",), True)])

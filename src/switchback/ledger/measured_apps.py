@@ -4,7 +4,8 @@ A series has no stamp, and does not say which stream its process has. So:
 
 1. Once any app says that it applies such an experiment, a span counts only if every app of the cluster
    vouches for the arm, or had no process to answer for. One that says nothing has not vouched.
-2. That does not hold if agents drive all the experiment's settings, since they vouch for those.
+2. That does not hold if agents drive all the experiment's settings, since they vouch for those. Nor does
+   it in a block in which nothing reads series.
 3. An app that fell silent may be serving control, until it returns or an operator answers for it.
 4. A split cluster's first shard cannot hear all its apps, so nothing counts there.
 """
@@ -21,7 +22,7 @@ from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.vouch import Serving
 
-_ROLES = "app", "cache"
+_ROLES, _READERS = ("app", "cache"), ("source", "reader")
 _MAX_SPANS = 256
 """For one stream in one block. Later vouches are ignored, which can only exclude more."""
 _OVERDUE_US = 3 * BATCH_INTERVAL_US
@@ -58,6 +59,7 @@ class MeasuredApps(msgspec.Struct, array_like=True):
             plan
             for plan in plans
             if plan.experiment in self.settings
+            and any(each.role in _READERS and each.lived_in(plan) for each in streams.values())
             and not _are_driven(self.settings[plan.experiment], plan, streams)
         ]
 

@@ -120,6 +120,23 @@ def test_samples_that_come_late_and_part_by_part_all_count(seed):
     assert not bench.vanished and all(to_s < 100 for _, to_s in bench.named())
 
 
+def test_a_new_store_s_first_histograms_count_from_their_first_scrape_as_its_counters_do():
+    bench = Bench(ERROR, MS)
+    bench.store("up", lambda _: 1)
+    for name in "asked_total", "took_count", "took_sum":
+        bench.store(name, lambda at_s: at_s, code="200")
+    assert len(bench.run().values["ms", 0]) == len(bench.values["error", 0]) == 90 and not bench.named()
+
+
+@pytest.mark.parametrize("offsets_s", [(0.003, 0, 0.002), (-4, -1, -7), (0.003, 0, 4)])
+def test_samples_with_times_of_their_own_all_count(offsets_s):
+    bench = Bench(ERROR)
+    bench.store("up", lambda _: 1)
+    times = [at_s + offsets_s[n % 3] for n, at_s in enumerate(TIMES)]
+    bench.store("asked_total", lambda at_s: round(10 * at_s), times, code="200")
+    assert len(bench.run().valid("error", 1)) >= 780 and not bench.named() and not bench.deaths
+
+
 def test_the_watermark_waits_while_a_cluster_s_samples_are_held_up():
     def stalled():
         bench = Bench(ERROR)

@@ -53,6 +53,8 @@ class Timeline(NamedTuple):
     points: list[Point]
     """Those that are new, in order, each with its `end_us`."""
     replica: str = ""
+    partial_us: int = 0
+    """Set for a new histogram that may lack some of its parts: the time of its first sample."""
 
 
 @dataclass
@@ -117,12 +119,19 @@ class Samples:
                 points = [Point(value, end_us=at_us) for at_us, value in _new(stored, taken_us(key))]
                 window.timelines[key] = Timeline(points, copy[1] if copy else "")
         for family, parts in families.items():
-            for series, its in _counters(family, parts, rules, families, whole_us):
-                if series.name in rules.counters and (
-                    "" in its or self._has_all_parts(series.name, its, whole_us)
-                ):
-                    key = Key(Kind.COUNTER, series)
-                    window.timelines[key] = Timeline(_points(its, taken_us(key)))
+            counters = _counters(family, parts, rules, families, whole_us)
+            whole = [
+                each
+                for each in counters
+                if "" in each[1] or self._has_all_parts(family.name, each[1], whole_us)
+            ]
+            for series, its in (each for each in whole if each[0].name in rules.counters):
+                key = Key(Kind.COUNTER, series)
+                window.timelines[key] = Timeline(_points(its, taken_us(key)))
+            if not whole and "" not in parts and family.name in rules.counters:
+                first_us = _us(min(each.samples[0].time_s for each in parts.values()))
+                if first_us > whole_us:
+                    window.timelines[Key(Kind.COUNTER, family)] = Timeline([], partial_us=first_us)
         return window
 
     def _may_be_copies(

@@ -8,6 +8,7 @@
 """
 
 from collections import Counter, deque
+from itertools import pairwise
 from statistics import median
 from typing import NamedTuple
 
@@ -16,6 +17,8 @@ from msgspec.structs import replace
 from switchback.agent.central.samples import Key, Kind, Timeline
 from switchback.agent.series.exposition import START, time_us_of
 from switchback.agent.series.points import UP, Page, Point, Series
+from switchback.node.stamper import FOREVER_US
+from switchback.spans import Span
 
 _CLOSE = 0.1
 """As a share of the time between a process's scrapes."""
@@ -62,12 +65,20 @@ class Scrapes:
         }
         own_us = [latest_us.get(self._up, 0)] if self._up else latest_us.values()
         self.newest_us = max([self.newest_us, *own_us])
-        awaited_us = (each for each in latest_us.values() if each >= self.newest_us - self._wait_us)
+        awaited_us = [each for each in latest_us.values() if each >= self.newest_us - self._wait_us]
+        awaited_us += (each.partial_us - 1 for each in timelines.values() if each.partial_us)
         ready_us = self.newest_us if has_ended else min(awaited_us, default=0)
         queues, scrapes = {key: deque(its.points) for key, its in timelines.items()}, []
-        for time_us in (each for each in self._times_us(queues) if each <= ready_us):
-            if time_us - self.read_us > _CLOSE * max(self._gaps_us, default=0):
-                scrapes.append(self._scrape(time_us, queues, taken_us))
+        for time_us, next_us in pairwise([*self._times_us(queues), FOREVER_US]):
+            gap_us = max(self._gaps_us, default=0)
+            if time_us > ready_us:
+                break
+            if time_us - self.read_us <= _CLOSE * gap_us:
+                for queue in (each for each in queues.values() if each and each[0].end_us == time_us):
+                    queue.popleft()
+            else:
+                took_us = (gap_us or self._wait_us // 8) // 4 if self._up else 0
+                scrapes.append(self._scrape((time_us, min(time_us + took_us, next_us - 1)), queues, taken_us))
                 self._gaps_us.extend([time_us - self.read_us] if self.read_us else [])
                 self.read_us = time_us
         return scrapes
@@ -85,12 +96,14 @@ class Scrapes:
             members.add(number)
         return times_us
 
-    def _scrape(self, time_us: int, queues: dict[Key, deque[Point]], taken_us: dict[Key, int]) -> Scrape:
+    def _scrape(self, span: Span, queues: dict[Key, deque[Point]], taken_us: dict[Key, int]) -> Scrape:
+        """A page may date its own samples a moment after its scrape began."""
+        time_us, until_us = span
         new, late = dict[Key, Point](), []
         for key, queue in queues.items():
             if queue and queue[0].end_us <= self.read_us and key not in self._standing:
                 late.append((key, queue[0].end_us))
-            while queue and queue[0].end_us <= time_us:
+            while queue and queue[0].end_us <= until_us:
                 new[key] = queue.popleft()
         taken_us |= {key: point.end_us for key, point in new.items()}
         shared = Counter(point.end_us for point in new.values())
@@ -102,12 +115,12 @@ class Scrapes:
         self._standing = {
             key: point
             for key, point in points.items()
-            if point.end_us != time_us or not (self._up or shared[time_us] > 1)
+            if point.end_us != time_us or key in self._standing or not (self._up or shared[time_us] > 1)
         }
         if self._up and not points[self._up].total:
             return Scrape(time_us, None, late)
         points |= {key: replace(point, end_us=0) for key, point in new.items() if point.end_us == time_us}
-        return Scrape(time_us, page_of(points), late)
+        return Scrape(max([time_us, *shared]), page_of(points), late)
 
 
 def page_of(points: dict[Key, Point]) -> Page:
