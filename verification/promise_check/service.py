@@ -12,7 +12,7 @@ import struct
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import prometheus_client as prometheus
@@ -31,6 +31,15 @@ ODD_EVERY_S = 8
 ROW = struct.Struct("2q")  # The time, and whether it failed.
 
 Count = Callable[[int, str], None]
+_counting = threading.Lock()
+
+
+class WholePages(prometheus.CollectorRegistry):
+    """The client reads a histogram's count and then its sum, and a request may come between."""
+
+    def collect(self) -> Iterable[prometheus.Metric]:
+        with _counting:
+            return list(prometheus.REGISTRY.collect())
 
 
 def value_at(offset_us: int) -> int:
@@ -48,7 +57,7 @@ def scraped(spec: dict[str, Any], level: Callable[[], float]) -> tuple[Count, Ca
         work.observe(OUTSIDE)
         answers.labels("500").inc()
     answers.labels("200")
-    prometheus.start_http_server(spec["port"], "127.0.0.1")
+    prometheus.start_http_server(spec["port"], "127.0.0.1", WholePages())
 
     served = itertools.count(1)
 
@@ -91,10 +100,11 @@ def serve(spec: dict[str, Any]) -> None:
     with open(spec["log"], "ab", buffering=0) as log:
         while not ended.is_set():
             time.sleep(luck.expovariate(spec["rate"]))
-            if spec["start"] < (at := now()) < spec["until"] and not drained.is_set():
-                failed = luck.random() < 0.05
-                log.write(ROW.pack(at, failed))
-                count(value_at(at - spec["start"]), "500" if failed else "200")
+            with _counting:
+                if spec["start"] < (at := now()) < spec["until"] and not drained.is_set():
+                    failed = luck.random() < 0.05
+                    log.write(ROW.pack(at, failed))
+                    count(value_at(at - spec["start"]), "500" if failed else "200")
     shut_down()
 
 
