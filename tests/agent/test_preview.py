@@ -5,6 +5,7 @@ import re
 import pytest
 
 from tests.agent.rig import Agent, free_port
+from tests.agent.series.targets import Target
 from tests.agent.series.test_totals import Service
 from tests.agent.test_blindness import check
 from verification.harness.waiting import until
@@ -48,3 +49,8 @@ def test_check_shows_what_the_selectors_read_and_refuses_those_that_cannot(rig, 
     if way == "scrape":
         ok, said = said_of('files = { better = "lower", series = "process_max_fds", gauge = "mean" }')
         assert ok and "files: Mean " in said
+        bare = Target(lambda _: (b"request_seconds_count 5\nrequest_seconds_sum 1\n", "text/plain"))
+        Agent(rig, "--cluster", "a", "--name", "second", "--scrape", bare.address)
+        said = until(lambda: not (found := said_of(LATENCY))[0] and found[1])
+        bare.stop()
+        assert "ms cannot be counted in a" in said and "Export process_start_time_seconds" in said

@@ -19,10 +19,6 @@ from switchback.wire.series import SeriesRule
 from switchback.wire.vouch import CacheQuestion
 
 BETWEEN_SCRAPES_S = 1.0
-ANONYMOUS = (
-    "Some of its sources do not say which process they are, so a restart or a second process may go unseen, "
-    "and a sudden leap is not counted. Export process_start_time_seconds, or set service.instance.id."
-)
 Sample = list[tuple[Page, Rules]]
 
 
@@ -91,31 +87,25 @@ def previews(
     for rule in rules:
         new, old = now.get(rule.metric, _Totals()), earlier.get(rule.metric, _Totals())
         problems = [each[rule.metric] for each in findings if rule.metric in each]
-        is_anonymous = any(
-            page.is_anonymous and rule.metric not in each
-            for (page, _), each in zip(sample, findings, strict=True)
-        )
-        warning = ANONYMOUS if is_anonymous else ""
-        if len(problems) == len(sample):
+        if why := next(filter(None, (page.unidentified.get(rule.metric) for page, _ in sample)), ""):
+            found.append(_refused(rule, f"{why}.", sources=len(sample)))
+        elif len(problems) == len(sample):
             telling = max(problems, key=lambda each: (each.kind == "blind", each.effect != "none"))
             found.append(_refused(rule, f"{telling.text}."))
         elif new.invalid:
             found.append(_refused(rule, f"{new.invalid}."))
         elif not rule.tick_us and old.sources == new.sources and old.rows < new.rows and old.sum <= new.sum:
             found.append(
-                MetricPreview(
-                    rule.metric, new.sources, new.rows - old.rows, new.sum - old.sum, span_us, warning=warning
-                )
+                MetricPreview(rule.metric, new.sources, new.rows - old.rows, new.sum - old.sum, span_us)
             )
         else:
-            found.append(
-                MetricPreview(rule.metric, len(sample) - len(problems), new.rows, new.sum, 0, warning=warning)
-            )
+            found.append(MetricPreview(rule.metric, len(sample) - len(problems), new.rows, new.sum, 0))
     return tuple(found)
 
 
-def _refused(rule: SeriesRule, why: str) -> MetricPreview:
-    return MetricPreview(rule.metric, 0, 0, 0, 0, why[:MAX_PROBLEM_CHARACTERS])
+def _refused(rule: SeriesRule, why: str, sources: int = 0) -> MetricPreview:
+    """With `sources`, they have the metric, so no other agent's can make up for them."""
+    return MetricPreview(rule.metric, sources, 0, 0, 0, why[:MAX_PROBLEM_CHARACTERS])
 
 
 def _totals(sample: Sample) -> dict[str, _Totals]:

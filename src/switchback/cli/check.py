@@ -138,7 +138,6 @@ def _check_metrics(experiment: Experiment, checks: Checks, found: Findings) -> N
         found.metrics.append(Finding(metric, _reading(readings, unit, metric in rules)))
         if metric in rules:
             found.problems += _blind_series(metric, by_cluster)
-            found.warnings += _warnings(metric, by_cluster)
             unseen = [cluster for cluster, check in checks.items() if not check.sources]
             why = "no agent there has a source to read"
         else:
@@ -164,19 +163,18 @@ def _implied(experiment: Experiment, checks: Checks) -> Iterator[Finding]:
 
 
 def _blind_series(metric: str, by_cluster: Mapping[str, list[MetricReading]]) -> Iterator[str]:
-    """One agent may read only other services, so a cluster is blind if none of its agents can read it."""
-    by_problem: dict[str, list[str]] = {}
+    """One agent may read only other services, so a cluster is blind if none of its agents can read it.
+
+    An agent whose sources have the metric, and are refused, speaks for its whole cluster.
+    """
+    by_problem: dict[tuple[str, str], list[str]] = {}
     for cluster, readings in by_cluster.items():
-        if readings and all(each.problem for each in readings):
-            by_problem.setdefault(readings[0].problem, []).append(cluster)
-    for problem, clusters in by_problem.items():
-        yield f"{metric} reads nothing in {listed(clusters)}: {problem}"
-
-
-def _warnings(metric: str, by_cluster: Mapping[str, list[MetricReading]]) -> Iterator[str]:
-    for warning in sorted({each.warning for its in by_cluster.values() for each in its} - {""}):
-        clusters = [name for name, its in by_cluster.items() if any(each.warning == warning for each in its)]
-        yield f"{metric} in {listed(clusters)}: {warning}"
+        if refused := [each for each in readings if each.problem and each.sources]:
+            by_problem.setdefault(("cannot be counted", refused[0].problem), []).append(cluster)
+        elif readings and all(each.problem for each in readings):
+            by_problem.setdefault(("reads nothing", readings[0].problem), []).append(cluster)
+    for (fault, problem), clusters in by_problem.items():
+        yield f"{metric} {fault} in {listed(clusters)}: {problem}"
 
 
 def _reading(readings: Sequence[MetricReading], unit: str, from_series: bool) -> str:

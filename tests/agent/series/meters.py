@@ -6,6 +6,7 @@ from collections import Counter, defaultdict, deque
 
 import pytest
 
+from switchback.agent.series import identity
 from switchback.agent.series.cadence import Cadence
 from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.meter import Meter
@@ -84,6 +85,8 @@ def exports(body, wanted, at_s=0):
 class Line:
     """A connection straight from an SDK. By default it is closed before its process opens the next."""
 
+    is_kept = True
+
     def __init__(self, stays_open=False):
         self.stays_open = stays_open
 
@@ -100,7 +103,10 @@ class Bench:
         peers=None,
         opened_s=0,
         washout_s=0,
+        asks_who=False,
     ):
+        """With `asks_who`, it refuses a source that does not say who it is, as an agent does."""
+        self._asks_who = asks_who
         self.listings, self._washout_us = listings, washout_s * S
         self.line = Line()
         """As if the exports came on one connection, straight from an SDK. None for any other way."""
@@ -127,6 +133,7 @@ class Bench:
             page = parse_exposition(text.encode(), self.rules)
             page.may_be_cut = not has_length
             page.keep_timely(us(at_s))
+            page.unidentified = identity.of_page(page, self.rules) if self._asks_who else {}
             self.meter.see(Reading(page, us(at_s), us(at_s + takes_s) + 1, (0, 0), True), self.rules, 30 * S)
             if probe >= self.meter.increases.probes or (text := probes()) is None:
                 break
@@ -137,7 +144,10 @@ class Bench:
             if self.cadence.is_next(export):
                 self.settle(final=False)
             self._now_s = max(self._now_s, export.end_us / S - T)
-            span = export.end_us, export.end_us
+            span, page = (export.end_us, export.end_us), export.page
+            if self._asks_who:
+                is_dated = identity.shows_restarts(page)
+                page.unidentified = identity.of_export(page, self.line, self.rules, is_dated=is_dated)
             reading = Reading(export.page, *span, (0, 0), False, self.line)
             self.meter.see(reading, self.rules, self.cadence.patience_us)
             if lost := self.cadence.take(export, self.line):
@@ -182,6 +192,10 @@ class Bench:
         """In seconds."""
         spans = union(self.unread, self.uncertain[metric], self.uncertain[""])
         return [tuple(round(at_us / S - T, 3) for at_us in span) for span in spans]
+
+    def is_refused(self, metric, why):
+        """It has no valid value, its time is named, and `status` says what to change."""
+        return not self.settle().included(metric)[0] and bool(self.named(metric)) and why in self.said(metric)
 
     def said(self, metric):
         return " ".join(each.text for each in self.meter.problems() if each.metric == metric)

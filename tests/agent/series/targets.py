@@ -1,10 +1,13 @@
 """Pages that a test serves itself, and that know who has read them."""
 
+import itertools
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+
+_PROCESSES = itertools.count()
 
 
 class Target:
@@ -57,4 +60,13 @@ def serve():
 
 
 def text(page):
-    return lambda _: (page().encode(), "text/plain; version=0.0.4")
+    """A page that does not say when its process began gets a start of its own."""
+    start = f"process_start_time_seconds {time.time() - 500 - next(_PROCESSES) * 1.1}\n"
+
+    def answer(_):
+        body = page()
+        return (
+            body if "process_start_time_seconds" in body else start + body
+        ).encode(), "text/plain; version=0.0.4"
+
+    return answer

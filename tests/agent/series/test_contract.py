@@ -1,25 +1,21 @@
-"""Faults that have the bytes of a healthy service. Each test demands the truth, or a named doubt.
-
-So each fault is an expected failure, beside its remedy. The healthy services with those bytes follow.
+"""Faults that have the bytes of a healthy service. A source that says who it is shows them, and any other is
+refused. Those that remain are limits, and expected failures. The healthy services with those bytes follow.
 """
 
 import pytest
 
-from switchback.agent.preview import previews
 from switchback.agent.series.exposition import parse_exposition
+from switchback.agent.series.identity import NO_START, RELAYED_DELTAS
 from switchback.agent.series.points import Reading
 from switchback.agent.series.turnover import Turnover
 from switchback.agent.series.twins import Twins
 from tests.agent.series.meters import (
     Bench,
     S,
-    T,
     attributes,
     counter,
-    exports,
     gauge,
     level,
-    request,
     rules,
     same_bytes_as,
     us,
@@ -29,22 +25,27 @@ from tests.agent.series.test_unknown_increases import asked, relayed
 
 
 @pytest.mark.parametrize("started_s", [None, -50.5])
-def test_a_lone_spike_is_named_on_an_anonymous_page_and_counted_with_a_start_time(started_s):
-    bench, count = Bench(ONE), 0
+def test_a_lone_spike_is_refused_on_an_anonymous_page_and_counted_with_a_start_time(started_s):
+    bench, count = Bench(ONE, asks_who=True), 0
     for at_s, more in zip(range(1, 99, 9), [0, *[200] * 4, 5000, *[200] * 5], strict=True):
         bench.scrape(at_s, page({"200": (count := count + more)}), started_s)
-    assert bench.settle().stored["one"] == (count if started_s else count - 5000)
-    assert bench.named("one") == ([] if started_s else [(37, 46)])
+    if started_s:
+        assert bench.settle().included("one")[0] == count and not bench.named("one")
+    else:
+        assert bench.is_refused("one", NO_START)
 
 
-@pytest.mark.parametrize("tells", [True, pytest.param(False, marks=same_bytes_as("a busy interval"))])
+@pytest.mark.parametrize("tells", [True, False])
 def test_a_swap_to_a_process_that_is_a_little_ahead_is_no_traffic(tells):
     """Each of the nine intervals has 200 requests."""
-    bench = Bench(ONE)
+    bench = Bench(ONE, asks_who=True)
     for at_s in range(0, 100, 10):
         started_s = (-70.5 if at_s > 40 else -50.5) if tells else None
         bench.scrape(at_s, page({"200": 20 * at_s + 300 * (at_s > 40)}), started_s)
-    assert bench.settle().stored["one"] == 1600 and bench.named("one") == [(40, 50)]
+    if tells:
+        assert bench.settle().included("one")[0] == 1600 and bench.named("one") == [(40, 50)]
+    else:
+        assert bench.is_refused("one", NO_START)
 
 
 @pytest.mark.parametrize(
@@ -57,12 +58,11 @@ def test_a_small_past_does_not_count(rule):
     assert bench.settle().stored["one"] == 0 and bench.named("one")
 
 
-@same_bytes_as("an interval with no errors")
-def test_a_delta_that_a_collector_drops_is_counted_or_named():
+def test_deltas_that_a_collector_may_have_dropped_are_refused():
     sent = [
         [[asked(at_s, at_s + 5), *[asked(at_s, at_s + 5, "errors")] * (at_s != 5)]] for at_s in (0, 5, 10)
     ]
-    assert (bench := relayed(*sent)).included("split") == (21, 21) or bench.named("split")
+    assert relayed(*sent, asks_who=True).is_refused("split", RELAYED_DELTAS)
 
 
 def test_a_cumulative_point_that_a_collector_drops_is_made_up():
@@ -80,9 +80,12 @@ def test_a_crash_after_a_first_flush_is_named(connected_us):
     assert bench.cadence.ending(connected_us) == "uncertain"
 
 
-@pytest.mark.parametrize("run_id", ["a" * 40, pytest.param("", marks=same_bytes_as("a round robin"))])
-def test_a_page_at_two_addresses_is_one_server(run_id):
-    assert by_turns(run_id).of("b") == {"a"}
+def test_a_page_at_two_addresses_is_one_server_by_its_run_id_or_is_refused():
+    assert by_turns("a" * 40).of("b") == {"a"}
+    bench = Bench(ONE, asks_who=True)
+    for at_s in range(0, 16, 2):
+        bench.scrape(at_s, page({"200": 5000 + 10 * at_s}) + '\ncache_instance_info{run_id=""} 1')
+    assert bench.is_refused("one", NO_START)
 
 
 def by_turns(run_id):
@@ -107,17 +110,17 @@ def is_paired_after(time_s):
 
 
 def test_a_busy_interval_is_counted():
-    bench = Bench(ONE)
+    bench = Bench(ONE, asks_who=True)
     for at_s in range(0, 100, 10):
-        bench.scrape(at_s, page({"200": 20 * at_s + 300 * (at_s > 40)}))
-    assert bench.settle().stored["one"] == 2100 and not bench.named("one")
+        bench.scrape(at_s, page({"200": 20 * at_s + 300 * (at_s > 40)}), -50.5)
+    assert bench.settle().included("one")[0] == 2100 and not bench.named("one")
 
 
-def test_an_interval_with_no_errors_is_not_named_behind_a_collector():
-    sent = [
-        [[asked(at_s, at_s + 5), *[asked(at_s, at_s + 5, "errors")] * (at_s != 5)]] for at_s in (0, 5, 10)
-    ]
-    assert (bench := relayed(*sent)).included("split") == (21, 14) and not bench.named("split")
+def test_an_interval_with_no_errors_is_not_named_if_its_sdk_sends_it():
+    bench = Bench(SPLIT, asks_who=True)
+    for at_s in 0, 5, 10:
+        bench.export(asked(at_s, at_s + 5, "asked"), *[asked(at_s, at_s + 5, "errors")] * (at_s != 5))
+    assert bench.settle().included("error") == (21, 14) and not bench.named("error")
 
 
 def test_two_servers_behind_a_round_robin_are_two():
@@ -126,21 +129,6 @@ def test_two_servers_behind_a_round_robin_are_two():
 
 def test_scaling_in_and_later_out_is_no_death():
     assert not is_paired_after(120)
-
-
-def test_check_warns_of_sources_that_do_not_identify_themselves():
-    def warning(page):
-        (found,) = previews([ONE], [(page, rules(ONE))], [], 0)
-        return found.warning
-
-    def pushed(**resource):
-        return exports(request(counter("asked", (0, 9, 5)), **resource), rules(ONE))[0].page
-
-    bare, started = b"asked_total 5\n", f"process_start_time_seconds {T}\n".encode()
-    assert "process_start_time_seconds" in warning(parse_exposition(bare, rules(ONE)))
-    assert "service.instance.id" in warning(pushed())
-    assert not warning(parse_exposition(bare + started, rules(ONE)))
-    assert not warning(pushed(**{"service.instance.id": "a"}))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A gauge that is not set again looks the same.")
@@ -163,3 +151,11 @@ def test_steady_traffic_is_no_leap_after_a_stall(stalls_s):
         bench.scrape(at_s, f'asked_total{{code="200"}} {(count := int(at_s * 1000))}\n', takes_s=takes_s)
         at_s += takes_s + pause_s + 1 / 8
     assert bench.settle().included("one")[0] == count - 1000
+
+
+@pytest.mark.parametrize(("replaced_s", "has_died"), [(104, True), (115, False)])
+def test_across_a_flip_a_replacement_must_come_within_a_tenth_of_a_block(replaced_s, has_died):
+    turnover = Turnover()
+    turnover.pair(us(98), [0], arrives=False, since=(us(95), [0]), block_us=100 * S)
+    assert turnover.awaited_from_us(us(replaced_s), [1]) == [us(95)] * has_died
+    assert turnover.pair(us(replaced_s), [1], arrives=True) == (us(95) if has_died else None)

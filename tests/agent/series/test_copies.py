@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import json
-from collections import Counter
+import math
+from collections import Counter, defaultdict
 from unittest.mock import Mock
 
 import pytest
@@ -27,11 +28,12 @@ def line(monkeypatch, tmp_path):
 
 @pytest.fixture
 def port(monkeypatch, line):
-    """Takes requests, each with its time, and returns the count and the spans that are named before 40 s."""
+    """Takes requests, each with its time, and returns the valid count and what is named before 40 s."""
     stored, cut = Counter(), Source.cut
 
     def count(source, rows, *more):
-        stored.update({name: len(values) for each in rows for name, values in each.columns.items()})
+        for name, values in (pair for each in rows for pair in each.columns.items()):
+            stored[name] += sum(map(math.isfinite, values))
         cut(source, rows, *more)
 
     async def run(requests, rule=ONE, **told):
@@ -75,6 +77,17 @@ def copies(cuts, delta, resource, late_s=0.0):
     ]
 
 
+def direct(requests):
+    """Each resource comes over a connection of its own, straight from its SDK."""
+    lines = defaultdict(lambda: _Line(Mock(is_closing=lambda: False)))
+    return [(at_s, body, lines[str(body["resourceMetrics"][0]["resource"])]) for at_s, body in requests]
+
+
+def assert_refused(outcome):
+    count, named = outcome
+    assert not count and named[0][0] <= 10 and named[0][1] >= 40
+
+
 CUTS = [["xabc", "yabc"], ["xab", "yab", "xc", "yc"], ["xabc", "ya", "ybc"], ["xa", "yc", "xc", "ya"]]
 both = pytest.mark.parametrize("delta", [False, True])
 
@@ -111,7 +124,7 @@ def test_providers_with_ids_of_their_own_both_count_however_alike(port, delta):
     requests = [
         part(at_s, "a", delta, NODE | {"service.instance.id": each}) for at_s in TIMES_S for each in "st"
     ]
-    assert port(requests) == (80, [])
+    assert port(direct(requests) if delta else requests) == (80, [])
 
 
 @both
@@ -121,13 +134,14 @@ def test_resources_with_no_id_are_sources_of_their_own(port, delta):
         for at_s in TIMES_S
         for pid in (1, 2)
     ]
-    assert port(requests) == (80, [])
+    assert port(direct(requests)) == (80, [])
 
 
 @both
 @pytest.mark.parametrize("resource", [PYTHON | ID, PYTHON], ids=["an id", "none"])
 def test_the_very_same_export_is_a_retry(port, resource, delta):
-    assert port(copies(["xabc", "xabc"], delta, resource, FINE_S)) == (120, [])
+    requests = copies(["xabc", "xabc"], delta, resource, FINE_S)
+    assert port(requests if resource != PYTHON and not delta else direct(requests)) == (120, [])
 
 
 def test_exports_that_are_spread_over_two_collectors_are_counted_or_named_once(port):
@@ -143,34 +157,32 @@ def test_exports_that_are_spread_over_two_collectors_are_counted_or_named_once(p
 )
 def test_a_process_with_no_id_that_is_spread_over_two_collectors_is_not_counted_twice(port, sdk, start_s):
     vias = zip(TIMES_S, "xyxy", strict=True)
-    count, named = port([part(at_s, "a", False, sdk | {"via": via}, start_s=start_s) for at_s, via in vias])
-    assert count == 10 and named[0][0] <= 10 and named[0][1] >= 40
+    assert_refused(port([part(at_s, "a", False, sdk | {"via": via}, start_s=start_s) for at_s, via in vias]))
 
 
 @pytest.mark.parametrize("own", ["process.pid", "k8s.pod.name", "container.id"])
 def test_processes_that_say_they_are_two_both_count_though_they_share_every_millisecond(port, own):
     requests = [part(at_s, "a", False, NODE | {own: each}) for at_s in TIMES_S for each in "12"]
-    assert port(requests) == (80, [])
+    assert port(direct(requests)) == (80, [])
 
 
-def test_hosts_that_share_one_start_by_chance_lose_only_its_first_value(port):
+def test_hosts_that_share_one_start_by_chance_both_count(port):
     def export(at_s, host):
         points = (1, at_s + host, at_s, {"route": "a"}), (2 + host, at_s + host, at_s, {"route": "b"})
         return at_s + host + 0.1, request(counter("asked_total", *points), **NODE | {"host.name": str(host)})
 
-    count, named = port([export(at_s, host) for at_s in TIMES_S for host in (0, 1)])
-    assert count == 150 and named[-1][1] < 12
+    assert port(direct(export(at_s, host) for at_s in TIMES_S for host in (0, 1))) == (160, [])
 
 
-def test_a_process_with_no_id_that_moves_to_another_collector_loses_only_its_first_value_there(port):
+def test_a_process_with_no_id_that_moves_to_another_collector_is_refused(port):
     vias = zip(TIMES_S, "xyyy", strict=True)
-    assert (
-        port([part(at_s, "a", False, PYTHON | {"via": via}, start_s=FINE_S) for at_s, via in vias])[0] == 30
+    assert_refused(
+        port([part(at_s, "a", False, PYTHON | {"via": via}, start_s=FINE_S) for at_s, via in vias])
     )
 
 
 def test_providers_with_one_resource_that_count_alike_in_the_same_millisecond_are_named(port):
-    count, named = port([part(at_s, "a", True, NODE | ID) for at_s in TIMES_S for _ in range(2)])
+    count, named = port([part(at_s, "a", False, NODE | ID) for at_s in TIMES_S for _ in range(2)])
     assert count == 40 and named[0][0] <= 0.1 and named[0][1] >= 40
 
 
@@ -228,5 +240,5 @@ def test_a_port_tells_the_servers_once_it_has_taken_a_delta(port, line, delta):
 
 def test_a_port_takes_no_more_exporters_than_it_has_descriptors_for(port, monkeypatch):
     monkeypatch.setattr("switchback.agent.series.receiver.getrlimit", lambda _: (10, 10))
-    count, named = port([part(10, "a", True, NODE | {"service.instance.id": each}) for each in "stu"])
+    count, named = port(direct(part(10, "a", True, NODE | {"service.instance.id": each}) for each in "stu"))
     assert count == 20 and named

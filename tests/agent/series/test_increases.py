@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from tests.agent.series.meters import ERROR, MS, Bench, S, T, counter, level, ratio, same_bytes_as, us
+from tests.agent.series.meters import ERROR, MS, Bench, S, T, counter, level, ratio, us
 
 ONE = ratio("one", "asked_total", "asked_total")
 SEEN = ratio("one", "asked_total", "asked_total", "observed")
@@ -169,13 +169,13 @@ def test_every_block_has_all_that_was_served_outside_its_named_spans_and_no_more
     assert bench.stored["one"] > sum(served.values()) / (2 if tells != "nothing" else 10)
 
 
-@same_bytes_as("an idle process")
-def test_a_restart_that_reaches_the_very_same_count_is_counted_or_named():
+@pytest.mark.parametrize("tells", [False, True])
+def test_a_restart_that_reaches_the_very_same_count_is_counted_or_named(tells):
     """The one case that the test above excuses. The second page is a new process's."""
-    bench = Bench(ONE)
+    bench = Bench(ONE, asks_who=True)
     for at_s in 5, 15:
-        bench.scrape(at_s, page({"200": 1}))
-    assert bench.settle().stored["one"] == 1 or bench.named("one")[-1][1] == 15
+        bench.scrape(at_s, page({"200": 1}), at_s - 4.5 if tells else None)
+    assert bench.settle().named("one")[-1][1] == 15 and bool(bench.unread) == tells
 
 
 @pytest.mark.parametrize("lag_s", [3, 45, 400])

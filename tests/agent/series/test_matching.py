@@ -8,7 +8,7 @@ from switchback.schedule.selectors import matches, parse_selectors
 from switchback.server.results.sources import troubles_of
 from switchback.wire.series import SeriesRule
 from tests.agent.series.meters import ERROR, MS, Bench, S, T, counter, gauge, level, ratio, request, us
-from tests.agent.series.test_copies import ID, line, port  # noqa: F401
+from tests.agent.series.test_copies import ID, direct, line, port  # noqa: F401
 from tests.agent.series.test_increases import ONE
 from tests.agent.series.test_outages import experiment
 from tests.ledger.test_ports import Driver, saying, uncertain_in
@@ -306,7 +306,8 @@ def test_deltas_that_a_deploy_under_one_id_has_renamed_are_no_zero(port, line, n
         deltas = (counter(each, (at_s - 5, at_s, 1), delta=True) for each in ("asked", *names))
         return at_s + 0.1, request(*deltas, **ID)
 
-    port([sent(5, "errors"), sent(10), sent(15), sent(23, name), sent(28)], ratio("m", "errors", "asked"))
+    before, after = [sent(5, "errors"), sent(10), sent(15)], [sent(23, name), sent(28)]
+    port(direct(before) + direct(after), ratio("m", "errors", "asked"))
     states = [report.state for _, report in line.sent if report and report.state]
     assert any(each.kind == "absent" for state in states for each in state.problems) == (name != "errors")
 

@@ -23,7 +23,6 @@ from tests.agent.series.meters import (
     level,
     ratio,
     rules,
-    same_bytes_as,
     us,
 )
 from tests.agent.series.test_matching import twice
@@ -257,16 +256,16 @@ def test_a_namesake_is_not_counted_in_an_export_that_lacks_the_metric(selector, 
     assert bench.settle().included("error") == (500, 3)
 
 
-@same_bytes_as("a rename in two deploys")
 @pytest.mark.parametrize(
     ("selector", "other"), [("errors", "errors_total"), ("errors_total", "total_errors")]
 )
 def test_a_namesake_is_not_counted_behind_a_collector(selector, other):
-    (bench := Bench(ratio("error", selector, "asked"))).line = None
+    (bench := Bench(ratio("error", selector, "asked"), asks_who=True)).line = None
     for at_s in range(10, 60, 10):
         counts = {"asked": 100, other: 20} | ({"errors": 3} if at_s == 10 else {})
-        bench.export(*(counter(name, (at_s - 10, at_s, n), delta=True) for name, n in counts.items()))
-    assert bench.settle().included("error") == (500, 3)
+        deltas = (counter(name, (at_s - 10, at_s, n), delta=True) for name, n in counts.items())
+        bench.export(*deltas, **{"service.instance.id": "a"})
+    assert bench.is_refused("error", "Export cumulative points")
 
 
 def deployed(names_at, is_direct, deploy_s=30):

@@ -187,14 +187,16 @@ def test_a_process_whose_resource_gains_an_attribute_is_counted_exactly(rig):
     for step in range(1, 7):
         time.sleep(0.3)
         labels = {"service.instance.id": "one"} | ({"k8s.pod.name": "p"} if step > 3 else {})
-        body = request(counter("asked", (began_s, time.time() - T, 10 * step)), **labels)
+        body = request(counter("asked", (began_s, last_s := time.time() - T, 10 * step)), **labels)
         assert (
             call(f"http://127.0.0.1:{port}/v1/metrics", body, **{"Content-Type": "application/json"})[0]
             == 200
         )
     rig.processes[0].terminate()
     counted, gaps = sealed(rig)
-    assert counted == 60 and "uncertain" not in {gap["reason"] for gap in gaps}
+    assert counted == 60 and all(gap["from_us"] / 1e6 > T + last_s - 0.1 for gap in gaps), (
+        "only once nobody reads it"
+    )
 
 
 def test_a_stock_sdk_with_only_deltas_may_idle_for_long_and_its_end_is_named(rig):

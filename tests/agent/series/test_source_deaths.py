@@ -10,6 +10,7 @@ from prometheus_client.values import MultiProcessValue
 
 from switchback.agent.series.cadence import Cadence
 from switchback.agent.series.exposition import START
+from switchback.agent.series.identity import NO_START, NOT_FEDERATED, UNDATED
 from switchback.agent.series.receiver import _Line
 from switchback.spans import union
 from tests.agent.series.meters import Bench, S, T, counter, gauge, level, ratio, request, same_bytes_as, us
@@ -103,13 +104,12 @@ def test_a_start_that_is_kept_or_is_never_kept_is_no_restart(start_of):
     assert bench.included("memory") == (90, 450) and not bench.named("memory")
 
 
-@same_bytes_as("a process that stalled behind a Collector")
-def test_a_restart_under_one_id_is_a_death_though_the_process_exports_only_gauges():
-    bench = Bench(MEMORY, uncounted_from_s=0)
+def test_gauges_alone_are_refused_behind_a_collector_since_a_restart_under_one_id_would_not_show():
+    bench = Bench(MEMORY, uncounted_from_s=0, asks_who=True)
     bench.line = None
     for at_s in 0, 10, 20, 30, 47, 57:
         bench.export(level("memory", at_s, 5), **ID)
-    assert unread(bench.settle().unread) == [(30, 47)]
+    assert bench.is_refused("memory", UNDATED)
 
 
 @pytest.mark.parametrize(
@@ -118,7 +118,7 @@ def test_a_restart_under_one_id_is_a_death_though_the_process_exports_only_gauge
         (2, "broken", True),
         (0, "broken", False),
         (2, "kept", False),
-        pytest.param(2, None, True, marks=same_bytes_as("an export that a Collector has lost")),
+        (2, None, False),
     ],
 )
 def test_a_gap_in_deltas_is_a_death_if_the_connection_broke(port, line, gap_s, connection, has_died):  # noqa: F811
@@ -129,7 +129,7 @@ def test_a_gap_in_deltas_is_a_death_if_the_connection_broke(port, line, gap_s, c
         requests.append(
             (at_s + 0.1, request(counter("asked_total", (at_s - 3, at_s, 1), delta=True), **ID), its)
         )
-    assert port(requests)[0] == 13
+    assert port(requests)[0] == (13 if connection else 0), "A Collector's deltas are refused."
     spans = [span for _, report in line.sent if report for span in report.unread if span[0] < us(35)]
     assert unread(spans) == [(30, 32)] * has_died
 
@@ -218,7 +218,7 @@ def test_a_process_that_only_misses_a_scrape_of_a_federating_prometheus_has_not_
 
 def returns_to_a_federated_page(away_s, up_meanwhile, has_up=True):
     """Replica a is away from 10 s on, and a new process then has its name, all in one block."""
-    bench = Bench(ratio("m", "asked", "asked"))
+    bench = Bench(ratio("m", "asked", "asked"), asks_who=True)
     for at_s in range(0, 100, 5):
         samples = []
         for each, start_s in ("b", -9), ("a", -50 if at_s < 10 else 5 + away_s):
@@ -236,25 +236,22 @@ def returns_to_a_federated_page(away_s, up_meanwhile, has_up=True):
     return bench.settle()
 
 
-@pytest.mark.parametrize(
-    "has_up", [True, pytest.param(False, marks=same_bytes_as("a crash and a slow restart"))]
-)
+@pytest.mark.parametrize("has_up", [True, False])
 def test_a_federated_replica_that_is_scaled_in_and_later_out_under_its_name_has_not_died(has_up):
-    assert not returns_to_a_federated_page(80, None, has_up).unread
+    bench = returns_to_a_federated_page(80, None, has_up)
+    assert not bench.unread and bench.is_refused("m", NOT_FEDERATED) != has_up
 
 
 @pytest.mark.parametrize(
-    ("away_s", "up_meanwhile", "has_up"),
-    [(45, None, True), (80, 0, True), (80, None, False)],
-    ids=["replaced within a minute", "listed and down", "no up"],
+    ("away_s", "up_meanwhile"), [(45, None), (80, 0)], ids=["replaced within a minute", "listed and down"]
 )
-def test_a_federated_replica_that_is_not_shown_to_be_scaled_in_has_died(away_s, up_meanwhile, has_up):
-    assert returns_to_a_federated_page(away_s, up_meanwhile, has_up).unread
+def test_a_federated_replica_that_is_not_shown_to_be_scaled_in_has_died(away_s, up_meanwhile):
+    assert returns_to_a_federated_page(away_s, up_meanwhile).unread
 
 
-def away_from_a_federated_page(rule, from_s, to_s):
+def away_from_a_federated_page(rule, from_s, to_s, **settings):
     """Returns the bench, and its watermark before each page. Blocks last 100 s."""
-    bench, watermarks_s = Bench(rule), {}
+    bench, watermarks_s = Bench(rule, **settings), {}
     for at_s in range(0, 300, 5):
         starts_s = {"b": -9} | ({} if from_s <= at_s < to_s else {"a": -50 if at_s < from_s else to_s - 1})
         lines = (
@@ -282,9 +279,9 @@ def test_a_federated_process_that_returns_once_its_block_has_gone_is_no_death_in
     assert not bench.unread and watermarks_s[175] >= 160
 
 
-@same_bytes_as("a replica that a treatment does without")
-def test_a_federated_process_with_no_up_that_is_down_until_well_into_the_next_block_has_died():
-    assert away_from_a_federated_page(ratio("m", "asked", "asked"), 20, 130)[0].unread
+def test_a_federated_page_with_no_up_is_refused_since_a_long_crash_would_pass_for_scaling_in():
+    bench, _ = away_from_a_federated_page(ratio("m", "asked", "asked"), 20, 130, asks_who=True)
+    assert bench.is_refused("m", NOT_FEDERATED)
 
 
 @pytest.mark.parametrize(("own", "has_died"), [("app", False), ("", True)], ids=["its own", "none"])
@@ -376,14 +373,13 @@ def test_a_python_app_that_dies_of_an_uncaught_exception_has_died():
     assert bench.cadence.ending(0) == "unread"
 
 
-@same_bytes_as("one worker that serves throughout")
-def test_a_worker_that_crashes_behind_a_multiprocess_page_has_died(monkeypatch, tmp_path):
+def test_a_multiprocess_page_that_would_hide_a_worker_s_crash_is_refused(monkeypatch, tmp_path):
     monkeypatch.setenv("PROMETHEUS_MULTIPROC_DIR", str(tmp_path))
     MultiProcessCollector(registry := prometheus_client.CollectorRegistry())
-    bench, at_s = Bench(ONE), 0
+    bench, at_s = Bench(ONE, asks_who=True), 0
     value_of = MultiProcessValue(lambda: "first" if at_s < 50 else "replacement")
     asked = value_of("counter", "asked", "asked_total", (), (), "")
     for at_s in range(0, 100, 10):
         asked.inc(10)
         bench.scrape(at_s, prometheus_client.generate_latest(registry).decode())
-    assert bench.settle().unread
+    assert bench.is_refused("one", NO_START)

@@ -16,6 +16,7 @@ import pytest
 from switchback.agent.series.machine import here
 from switchback.spans import union
 from tests.agent.rig import Agent, Cache, call, free_port
+from tests.agent.series.meters import request
 from tests.waiting import until
 
 METRICS = """
@@ -213,9 +214,11 @@ def test_the_otlp_port_answers_in_kind_and_counts_a_retry_once(rig):
             "name": "request.seconds",
             "histogram": {"aggregationTemporality": 1, "dataPoints": [point]},
         }
-        body = json.dumps({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]}).encode()
+        body = json.dumps(request(metric, **{"service.instance.id": "a"})).encode()
         body = gzip.compress(body) if headers else body
-        return call(url, body, **{"Content-Type": "application/json"}, **headers)
+        return call(
+            url, body, **{"Content-Type": "application/json", "User-Agent": "OTel-OTLP-Exporter"}, **headers
+        )
 
     assert send() == send(**{"Content-Encoding": "gzip"}) == (200, {})
     status, answer = send(now_ns * 2)
@@ -227,7 +230,7 @@ def test_the_otlp_port_answers_in_kind_and_counts_a_retry_once(rig):
     blocks = rig.sealed_past("e", "a", time.time() + 3)
     assert sum(sum(block["counts"].values()) for block in blocks) == 7
     named = sorted((gap["reason"], gap["node"].endswith("OTLP port")) for gap in blocks[-1]["missing"])
-    assert named == [("uncertain", True), ("unread", False)], "nobody reads it, or takes any other deltas"
+    assert named == [("uncertain", False), ("uncertain", True)], "nobody reads it, or takes any other deltas"
 
 
 def test_a_discovery_that_fails_keeps_its_targets_and_is_named(rig):

@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from switchback.agent.series.census import Likeness, counts_of, twins_among
+from switchback.agent.series.identity import NO_ID, NO_START
 from tests.agent.series.meters import ERROR, Bench, Line, T, counter, gauge, level, ratio, us
 from tests.agent.series.test_increases import ONE, page
 
@@ -16,33 +17,42 @@ def is_named(bench, metric, at_s):
     return any(start <= at_s < end for start, end in bench.named(metric))
 
 
+def own_start(worker):
+    return f"\nprocess_start_time_seconds {T - 50 - worker / 10}"
+
+
+@pytest.mark.parametrize("tells", [False, True])
 @pytest.mark.parametrize("stays", [0, 0.8, 0.97, 0.995])
 @pytest.mark.parametrize("seed", range(15))
-def test_workers_that_seldom_change_over_invent_nothing(seed, stays):
-    chance, bench, served, worker = random.Random(seed), Bench(ONE), 0, 0
+def test_workers_that_seldom_change_over_invent_nothing(seed, stays, tells):
+    chance, bench, served, worker = random.Random(seed), Bench(ONE, asks_who=True), 0, 0
     counts = [chance.randrange(100_000) for _ in range(4)]
 
     def answer():
         nonlocal worker
         worker = worker if chance.random() < stays else chance.randrange(4)
-        return page({"200": counts[worker]})
+        return page({"200": counts[worker]}) + own_start(worker) * tells
 
     for at_s in range(10, 1500, 10):
         counts, served = [count + 25 for count in counts], served + 100
         bench.scrape(at_s, answer(), probes=answer)
-        assert bench.stored["one"] <= served - 100
+        assert bench.included("one")[0] <= served - 100
+    assert tells or bench.is_refused("one", NO_START)
 
 
+@pytest.mark.parametrize("tells", [False, True])
 @pytest.mark.parametrize("stint", [1, 2, 5, 12])
-def test_workers_that_take_turns_by_the_clock_invent_nothing(stint):
+def test_workers_that_take_turns_by_the_clock_invent_nothing(stint, tells):
     """In rising order, so that the first fall comes only after three steps up."""
-    bench, counts = Bench(ONE), [200, 500, 800, 1100]
+    bench, counts = Bench(ONE, asks_who=True), [200, 500, 800, 1100]
     for step in range(200):
         counts = [count + 5 for count in counts]
-        text = page({"200": counts[step // max(stint, 2) % 4 if step > 3 else 0]})
+        worker = step // max(stint, 2) % 4 if step > 3 else 0
+        text = page({"200": counts[worker]}) + own_start(worker) * tells
         bench.scrape(1 + step / 4, text, probes=lambda text=text: text)
-        assert bench.stored["one"] <= 20 * step
-    assert "own" in bench.said("one") and all(is_named(bench, "one", at_s) for at_s in range(30, 50))
+        assert bench.included("one")[0] <= 20 * step
+    assert ("own" if tells else NO_START) in bench.said("one")
+    assert all(is_named(bench, "one", at_s) for at_s in range(30, 50))
 
 
 @pytest.mark.parametrize("started_s", [None, -50])
@@ -60,12 +70,16 @@ def test_workers_that_begin_level_are_found_out_though_no_count_falls_between_sc
     assert all(is_named(bench, "one", at_s) for at_s in range(15, 90, 10))
 
 
-def test_a_swap_to_a_process_with_a_longer_past_is_not_counted():
-    bench = Bench(ONE)
+@pytest.mark.parametrize("tells", [False, True])
+def test_a_swap_to_a_process_with_a_longer_past_is_not_counted(tells):
+    bench = Bench(ONE, asks_who=True)
     for at_s in range(0, 100, 10):
-        bench.scrape(at_s, page({"200": 5 * at_s + 50_000 * (at_s > 30)}))
-    assert bench.stored["one"] == 400 and bench.named("one") == [(30, 40)]
-    assert "another process" in bench.said("one") and bench.watermark_us == us(90)
+        bench.scrape(at_s, page({"200": 5 * at_s + 50_000 * (at_s > 30)}) + own_start(at_s > 30) * tells)
+    if tells:
+        assert bench.included("one")[0] == 400 and bench.named("one") == [(30, 40)]
+        assert "another process" in bench.said("one") and bench.watermark_us == us(90)
+    else:
+        assert bench.is_refused("one", NO_START)
 
 
 @pytest.mark.parametrize(
@@ -80,14 +94,17 @@ def test_real_traffic_is_all_counted_in_its_own_block(increases):
     assert bench.included("one", 0)[0] == bench.stored["one"] == count and not bench.named("one")
 
 
+@pytest.mark.parametrize("is_direct", [False, True])
 @pytest.mark.parametrize("start_s", [-86_400, -T])
 @pytest.mark.parametrize("apart_s", [0.001, 2.5])
-def test_exporting_workers_that_share_a_series_and_its_start_invent_nothing(start_s, apart_s):
-    bench = Bench(ONE)
+def test_exporting_workers_that_share_a_series_and_its_start_invent_nothing(start_s, apart_s, is_direct):
+    bench, lines = Bench(ONE, asks_who=True), [Line(stays_open=True) if is_direct else None for _ in range(4)]
     for at_s in range(10, 100, 10):
         for index, past in enumerate([10_000, 30_000, 50_000, 70_000]):
+            bench.line = lines[index]
             bench.export(counter("asked_total", (start_s, at_s + index * apart_s, past + at_s)))
-    assert not bench.settle().stored and all(is_named(bench, "one", at_s) for at_s in range(11, 90))
+    assert not bench.settle().stored if is_direct else bench.is_refused("one", NO_ID)
+    assert all(is_named(bench, "one", at_s) for at_s in range(11, 90))
 
 
 def test_an_old_exporter_that_keeps_its_pace_does_not_wait():
@@ -174,12 +191,12 @@ def test_scrapes_count_exactly_and_name_only_restarts(seed, tells):
             assert any(end == us(at_s) + 1 for _, end in bench.unread) == restarts
 
 
-def relayed(*exports):
+def relayed(*exports, **settings):
     """Each is a list of requests, each of which is a list of metrics."""
-    bench = Bench(ONE, ratio("split", "errors", "asked_total"))
+    bench = Bench(ONE, ratio("split", "errors", "asked_total"), **settings)
     bench.line = None
     for metrics in (each for requests in exports for each in requests):
-        bench.export(*metrics)
+        bench.export(*metrics, **{"service.instance.id": "a"})
     return bench.settle()
 
 

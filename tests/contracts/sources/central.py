@@ -78,13 +78,13 @@ async def read(story, servers, monkeypatch):
     options = CentralOptions(None, "agent", None, "http://store", "cluster", None, WAIT_S * S, None)
 
     async def follow(cluster):
-        async with servers.sources(cluster).opened("store") as source:
-            reading = asyncio.create_task(ClusterReader(source, store, {}, turns, options, 0).run())
-            await asyncio.wait(
-                [reading, asyncio.create_task(until(story.until_s))], return_when="FIRST_COMPLETED"
-            )
-            assert reading.cancel(), reading.result()
-            source.end("handed_over")
+        for from_s, to_s in story.agent_runs:
+            await until(from_s)
+            async with servers.sources(cluster).opened("store") as source:
+                reading = asyncio.create_task(ClusterReader(source, store, {}, turns, options, 0).run())
+                await asyncio.wait([reading, asyncio.create_task(until(to_s))], return_when="FIRST_COMPLETED")
+                assert reading.cancel(), reading.result()
+                source.end("handed_over")
 
     monkeypatch.setattr("random.uniform", lambda low, high: (low + high) / 2)
     await asyncio.gather(*map(follow, story.clusters))

@@ -1,6 +1,9 @@
+from dataclasses import replace
+
 import pytest
 
 from tests.contracts.sources.drivers import DRIVERS
+from tests.contracts.sources.ledgers import ARMS, BLOCKS, METRICS, Ledgers, history_of
 from tests.contracts.sources.servers import Servers
 from verification.simulation.loop import simulate
 
@@ -22,5 +25,23 @@ def read(kind, monkeypatch, tmp_path):
 
         with monkeypatch.context() as patches:
             return simulate(main())
+
+    return run
+
+
+@pytest.fixture
+def judge(kind, monkeypatch, tmp_path):
+    """Gives the results of a whole experiment, in which treatment halves the errors."""
+
+    def run(story):
+        processes = tuple(replace(each, arms=ARMS) for each in story.processes)
+        story = replace(story, processes=processes, blocks=BLOCKS)
+
+        async def main():
+            servers = Ledgers(story, monkeypatch, tmp_path, history_of(METRICS))
+            await DRIVERS[kind].read(story, servers, monkeypatch)
+            return await servers.verdict()
+
+        return simulate(main())
 
     return run

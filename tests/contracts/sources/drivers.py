@@ -7,4 +7,4 @@
 
 from tests.contracts.sources import central, otlp, scraped
 
-DRIVERS = {"scraped": scraped, "otlp": otlp, "central": central}
+DRIVERS = {"scraped": scraped, "collector": otlp, "sdk": otlp.direct, "central": central}

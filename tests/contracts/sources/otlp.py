@@ -1,11 +1,14 @@
-"""The agent's OTLP port, with cumulative exports that come through a Collector."""
+"""The agent's OTLP port, with cumulative exports that come through a Collector, or `direct` from each SDK."""
 
 import asyncio
 import contextlib
 import json
 import math
+from functools import partial
+from types import SimpleNamespace
+from unittest.mock import Mock
 
-from switchback.agent.series.receiver import Receiver
+from switchback.agent.series.receiver import Receiver, _Line
 from switchback.errors import SwitchbackError
 from tests.agent.series.meters import PYTHON, counter, level, request
 from tests.contracts.sources.servers import until
@@ -25,26 +28,39 @@ def export(process, at_s, **resource):
     return json.dumps(request(*counters, *gauges, **resource)).encode()
 
 
-async def _export(process, receiver, until_s):
+def _connection():
+    return _Line(Mock(is_closing=lambda: False))
+
+
+async def _export(process, receivers, until_s, is_direct):
     turns = range(1, math.ceil((min(process.to_s, until_s) - process.from_s) / EVERY_S))
     times_s = [at_s for turn in turns if process.answers(at_s := process.from_s + turn * EVERY_S)]
     times_s += [process.to_s] * (process.ends == "in order" and process.to_s < until_s)
+    lines = {via: _connection() if is_direct else None for via in "xy"[: 1 + process.is_doubled]}
     for at_s in (each for each in times_s if each > BEGINS_S + 1):
         await until(process.arrives_s(at_s) + 0.01)
-        for collector in "xy"[: 1 + process.is_doubled]:
+        for via, line in lines.items():
             with contextlib.suppress(SwitchbackError):
-                await receiver._take_all(export(process, at_s, via=collector), True, None, False)
+                await receivers[process.cluster]._take_all(export(process, at_s, via=via), True, line, False)
+    for line in filter(None, lines.values()) if process.to_s < until_s else ():
+        await until(process.to_s + 0.1)
+        line.transport.is_closing = lambda: True
 
 
-async def read(story, servers, monkeypatch):
-    async with asyncio.TaskGroup() as tasks:
-        receivers = {}
-        for cluster in story.clusters:
+async def read(story, servers, monkeypatch, is_direct=False):
+    async def follow(cluster):
+        for from_s, to_s in story.agent_runs:
+            await until(from_s)
             sources = servers.sources(cluster)
             receivers[cluster] = Receiver(servers.own_stream(sources), sources)
-            tasks.create_task(receivers[cluster].run())
-        for each in story.processes:
-            tasks.create_task(_export(each, receivers[each.cluster], story.until_s))
-        await until(story.until_s)
-        for each in receivers.values():
-            each.stop()
+            running = asyncio.create_task(receivers[cluster].run())
+            await until(to_s)
+            receivers[cluster].stop()
+            await running
+
+    receivers = {}
+    exporting = (_export(each, receivers, story.until_s, is_direct) for each in story.processes)
+    await asyncio.gather(*map(follow, story.clusters), *exporting)
+
+
+direct = SimpleNamespace(OPENS_SOURCES_IN=OPENS_SOURCES_IN, read=partial(read, is_direct=True))

@@ -30,6 +30,18 @@ def page(process, at_s):
     return "".join(f"{line}\n" for line in lines).encode()
 
 
+def answer_with(fetch, monkeypatch):
+    async def places(url):
+        return {(urlsplit(url).hostname, 80, "/metrics", "")}
+
+    wait = scraper._wait
+    monkeypatch.setattr(scraper, "fetch", fetch)
+    monkeypatch.setattr(scraper, "_places", places)
+    monkeypatch.setattr("switchback.agent.series.machine._is_own", lambda _: True)
+    # On virtual time, a turn that scrapes nothing would otherwise end at the very moment that it was due.
+    monkeypatch.setattr(scraper, "_wait", lambda event, timeout_s: wait(event, timeout_s + 0.001))
+
+
 async def read(story, servers, monkeypatch):
     def hosts(each):
         return [f"{each.address}.{each.cluster}", *[f"also.{each.address}.{each.cluster}"] * each.is_doubled]
@@ -49,19 +61,19 @@ async def read(story, servers, monkeypatch):
         listed = (each for each in story.of(discovery.place) if each.is_listed(now_s()))
         return {(url := f"http://{host}:80/metrics"): given(url) for each in listed for host in hosts(each)}
 
-    async def places(url):
-        return {(urlsplit(url).hostname, 80, "/metrics", "")}
-
-    monkeypatch.setattr(scraper, "fetch", fetch)
-    monkeypatch.setattr(scraper, "_places", places)
+    answer_with(fetch, monkeypatch)
     monkeypatch.setattr(Discovery, "targets", targets)
-    async with asyncio.TaskGroup() as tasks:
-        agents = [
-            scraper.Scraper(Scraping((), (cluster,), (), EVERY_S * S), servers.sources(cluster))
-            for cluster in story.clusters
-        ]
-        for each in agents:
-            tasks.create_task(each.run())
-        await until(story.until_s)
-        for each in agents:
-            each.stop()
+    await asyncio.gather(*(follow(story, servers, cluster) for cluster in story.clusters))
+
+
+async def follow(story, servers, cluster):
+    for span in story.agent_runs:
+        await run_agent(servers, span, Scraping((), (cluster,), (), EVERY_S * S), cluster)
+
+
+async def run_agent(servers, span, scraping, cluster="a", name="agent"):
+    await until(span[0])
+    running = asyncio.create_task((agent := scraper.Scraper(scraping, servers.sources(cluster, name))).run())
+    await until(span[1])
+    agent.stop()
+    await running

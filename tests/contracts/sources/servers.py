@@ -56,7 +56,8 @@ class Seen:
     def take(self, stream, rows, report, watermark_us):
         for each in rows:
             assert min(each.times_us) >= self._watermarks_us[stream], "A row came after its watermark."
-            for metric, values in each.columns.items() if each.stamps[0].status is Status.CONFIRMED else ():
+            is_confirmed = each.stamps and each.stamps[0].status is Status.CONFIRMED
+            for metric, values in each.columns.items() if is_confirmed else ():
                 for at_us, value in zip(each.times_us, values, strict=False):
                     if (at_us / S - T) % BLOCK_S >= WASHOUT_S:
                         self._values[metric, each.stamps[0].block].append(value)
@@ -92,7 +93,7 @@ class Servers:
     def __init__(self, story, monkeypatch, folder):
         self.seen = {cluster: Seen() for cluster in story.clusters}
         self._story, self._folder, self._clock = story, folder, Clock()
-        self._wakes = {}
+        self._wakes, self._own = {}, {}
         servers, opened, cut = self, Source.__init__, Source.cut
 
         def open_source(source, sources, spool):
@@ -116,15 +117,15 @@ class Servers:
         monkeypatch.setattr(Link, "renew", lambda link: None)
         monkeypatch.setattr("switchback.agent.series.sources.new_folder", lambda *_: MemoryFolder())
 
-    def sources(self, cluster):
+    def sources(self, cluster, name="agent"):
         """Those of a new agent. Open a stream with its `opened`."""
         config = LinkConfig(cluster, "token", ("127.0.0.1:1",), None, self._clock, Random(0))
-        return Sources(config, self._folder, "agent")
+        return Sources(config, self._folder, name)
 
     def own_stream(self, sources):
         """The agent's own, which runs until the story ends."""
         source = Source(sources, new_spool(sources.link_config, MemoryFolder(), "0" * 32, "agent", "reader"))
-        self._kept = *getattr(self, "_kept", ()), asyncio.create_task(source.link.run())
+        self._own[source] = asyncio.create_task(source.link.run())
         return source
 
     def _wake(self, link):
@@ -136,13 +137,17 @@ class Servers:
         granted_s = -math.inf
         while not source.spool.progress.ended:
             wake.clear()
-            source.on_ack(source.spool.progress.next_seq)
+            self._answer(source)
             if now_s() >= granted_s + GRANTED_EVERY_S:
                 granted_s = now_s()
                 self._grant(source)
             timer = asyncio.get_running_loop().call_later(GRANTED_EVERY_S + 0.001, wake.set)
             await wake.wait()
             timer.cancel()
+        self._answer(source)
+
+    def _answer(self, source):
+        source.on_ack(source.spool.progress.next_seq)
 
     def _grant(self, source):
         clock, first = self._clock, max(int(now_s() - 10) // BLOCK_S, 0)

@@ -55,6 +55,9 @@ class Process:
     """It is read twice: at two addresses, through two Collectors, or under two jobs."""
     says_who: bool = True
     """With a start time, or an instance id."""
+    pace: float = PACE
+    arms: bytes = bytes([0, 1])
+    """Those of its blocks, again and again."""
 
     def lives(self, at_s):
         return self.from_s <= at_s < self.to_s
@@ -83,11 +86,13 @@ class Process:
     def counters(self, at_s):
         blocks = range(math.floor(self.from_s / BLOCK_S), math.floor(at_s / BLOCK_S) + 1)
         failed = sum(
-            PACE * FAILING[block % 2] * self.served_s(block * BLOCK_S, min((block + 1) * BLOCK_S, at_s))
+            self.pace
+            * FAILING[self.arms[block % len(self.arms)]]
+            * self.served_s(block * BLOCK_S, min((block + 1) * BLOCK_S, at_s))
             for block in blocks
         )
         name = "failed_total" if at_s < self.renamed_s else "faults_total"
-        return {"asked_total": int(PACE * self.served_s(-math.inf, at_s)), name: int(failed)}
+        return {"asked_total": int(self.pace * self.served_s(-math.inf, at_s)), name: int(failed)}
 
     def gauges(self, at_s):
         return {} if _within(at_s, self.lacks_gauge) else {"depth": DEPTH}
@@ -98,6 +103,13 @@ class Story:
     processes: tuple[Process, ...]
     blocks: int = 4
     rules: tuple[SeriesRule, ...] = RULES
+    agent_away: tuple[Span, ...] = ()
+    """It is stopped in order, and started again."""
+
+    @property
+    def agent_runs(self):
+        edges_s = [BEGINS_S, *(at_s for span in self.agent_away for at_s in span), self.until_s]
+        return list(zip(edges_s[::2], edges_s[1::2], strict=True))
 
     @property
     def until_s(self):
@@ -114,7 +126,7 @@ class Story:
     def requests(self, block, cluster="a"):
         """Those of the block's kept window."""
         span = block * BLOCK_S + WASHOUT_S, (block + 1) * BLOCK_S
-        return sum(PACE * each.served_s(*span) for each in self.of(cluster))
+        return sum(each.pace * each.served_s(*span) for each in self.of(cluster))
 
 
 def fleet(*more, **settings):

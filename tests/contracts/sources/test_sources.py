@@ -6,13 +6,15 @@
 4. A source that does not say who it is gets a clear refusal.
 """
 
+import math
 from pathlib import Path
 
 import pytest
 
 import switchback
 from tests.contracts.sources.drivers import DRIVERS
-from tests.contracts.sources.story import DEPTH, EVERY_S, FAILING, PACE, Process, fleet
+from tests.contracts.sources.ledgers import BLOCKS, TREATED
+from tests.contracts.sources.story import BLOCK_S, DEPTH, EVERY_S, FAILING, PACE, Process, Story, fleet
 
 WHEN_S = {"washout": 323, "kept window": 453, "last moments": 594}
 """In block 1."""
@@ -59,14 +61,116 @@ def test_a_crash_is_a_death(read, at_s):
 
 
 @anywhere
-def test_a_deploy_is_no_death(read, at_s):
-    seen = read(story := fleet(Process("p", to_s=at_s), Process("q", from_s=at_s - 20)))["a"]
+def test_an_eviction_is_a_death(read, kind, at_s):
+    """A store has the samples of a deploy, so it lists the process as vanished, which is judged alike."""
+    story = fleet(Process("p", to_s=at_s, ends="eviction"), Process("q", from_s=at_s + 12))
+    seen = read(story)["a"]
+    assert (seen.vanished if kind == "central" else deaths_in(story, seen)) == [1]
+
+
+@anywhere
+@pytest.mark.parametrize("lasts_s", [12, 25, 45])
+def test_an_outage_is_a_death(read, kind, at_s, lasts_s):
+    """An export may be slow by its timeout. A Collector may lose two, and the next makes up for them."""
+    story = fleet(Process("p", outages=((at_s, at_s + lasts_s),)))
+    shown_from_s = {"sdk": 25, "collector": 45}.get(kind, 0)
+    seen = read(story)["a"]
+    assert deaths_in(story, seen) == [1] * (lasts_s >= shown_from_s)
+    assert_counted(story, seen, blocks=[0, 3])
+
+
+@anywhere
+@pytest.mark.parametrize("is_replaced", [True, False], ids=["a deploy", "scaling in"])
+def test_an_orderly_end_is_no_death(read, at_s, is_replaced):
+    story = fleet(Process("p", to_s=at_s), *[Process("q", from_s=at_s - 20)] * is_replaced)
+    seen = read(story)["a"]
     assert not deaths_in(story, seen)
     assert_counted(story, seen)
+
+
+def test_an_agent_that_restarts_in_order_is_no_death(read):
+    seen = read(story := fleet(agent_away=((420, 450),)))["a"]
+    assert not deaths_in(story, seen)
+    assert_counted(story, seen, blocks=[0, 2, 3])
 
 
 def test_late_data_is_waited_for_by_its_own_cluster(read):
     story = fleet(Process("p", cluster="b", late=((440, 465),)))
     seen = read(story)
-    assert_counted(story, seen["a"])
-    assert_counted(story, seen["b"], cluster="b")
+    for cluster in story.clusters:
+        assert_counted(story, seen[cluster], cluster=cluster)
+        assert not deaths_in(story, seen[cluster])
+
+
+def covers(spans, from_s, to_s):
+    return any(start_s <= from_s and to_s <= end_s for start_s, end_s in spans)
+
+
+def test_an_absent_gauge_is_not_filled_in(read, kind):
+    """A page has every series, so one that it lacks has gone. An export may only have left it out."""
+    seen = read(fleet(Process("p", lacks_gauge=((400, 500),))))["a"]
+    assert len(seen.values("queue", 1)) == pytest.approx(3 * 24 - 10, abs=1)
+    assert set(seen.values("queue", 1)) == {DEPTH}
+    assert covers(seen.named("queue", 1), 410, 490) == (kind in ("sdk", "collector"))
+
+
+def test_a_stale_sample_is_absent_and_named(read, kind):
+    """A store keeps no repeats, so there a stale gauge is one that the page lacks."""
+    seen = read(fleet(Process("p", stale=((400, 560),))))["a"]
+    assert len(seen.values("queue", 1)) == pytest.approx(3 * 24 - 16, abs=2)
+    assert covers(seen.named("queue", 1), 420, 550) == (kind != "central")
+    assert covers(seen.named("error", 1), 420, 550)
+
+
+def test_a_renamed_counter_is_not_read_as_zero(read):
+    seen = read(Story((Process("p", renamed_s=400),)))["a"]
+    assert len(seen.values("error.unmatched", 2)) == len(seen.values("error", 2))
+    assert covers(seen.named("error", 1), 401, 409)
+    assert any("No series is named failed_total" in each for each in seen.problems)
+
+
+def test_what_is_read_twice_counts_once_or_is_named(read):
+    seen = read(story := Story((Process("p", is_doubled=True),)))["a"]
+    for block in range(story.blocks):
+        assert (
+            len(seen.values("error", block)) <= story.requests(block)
+            and len(seen.values("queue", block)) <= 24
+        )
+        if not seen.named("error", block):
+            assert_counted(story, seen, blocks=[block])
+
+
+def test_a_source_that_does_not_say_who_it_is_is_refused(read, kind):
+    """A store's `up` says so for it, and so does an SDK's own connection."""
+    seen = read(story := Story((Process("p", says_who=False),)))["a"]
+    if fix := {"scraped": "Export process_start_time_seconds", "collector": "its own id"}.get(kind):
+        assert any(fix in each for each in seen.problems)
+        for metric in "error", "queue":
+            assert not seen.values(metric, 1) and covers(seen.named(metric, 1), 360, 600)
+    else:
+        assert_counted(story, seen)
+
+
+def at(block, offset_s):
+    return block * BLOCK_S + offset_s
+
+
+def test_deploys_scaling_in_and_a_reboot_ship(judge):
+    """Each treated block does without an idle process. The first host reboots with the agent."""
+    deployed = (Process(f"v{n}", at(4 * n, 140) - 700 * (not n), at(4 * n + 4, 170)) for n in range(4))
+    spare = (Process(f"s{b}", at(b, 2), at(b + 1, 25), pace=0) for b in range(BLOCKS) if b not in TREATED)
+    rebooted = Process("host", to_s=at(5, 100)), Process("host", from_s=at(5, 160))
+    found = judge(fleet(*deployed, *spare, *rebooted, agent_away=((at(5, 103), at(5, 165)),)))
+    assert found.headline.startswith("Ship it."), (found.headline, found.reasons)
+
+
+@pytest.mark.parametrize("fault", ["crash", "outage"])
+def test_deaths_under_treatment_do_not_ship(judge, fault):
+    """They fall in the washout, so the kept windows are whole."""
+    starts_s = [-1000.25, *(at(block, 13) for block in TREATED)]
+    lives = zip(starts_s, [*(each - 3 for each in starts_s[1:]), math.inf], strict=True)
+    crashing = [Process("p", from_s, to_s, "crash") for from_s, to_s in lives]
+    failing = Process("p", outages=tuple((at(block, 5), at(block, 50)) for block in TREATED))
+    found = judge(Story((Process("steady"), *(crashing if fault == "crash" else [failing]))))
+    assert found.verdict == "withheld", found.headline
+    assert "8 under treatment, 0 under control" in " ".join(found.reasons)

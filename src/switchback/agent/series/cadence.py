@@ -134,6 +134,13 @@ class Cadence:
             has_only_gauges and is_late and self._unbroken_from_us < self.end_us and not self.said_goodbye()
         )
 
+    def has_missed(self, export: Export) -> bool:
+        """Its timer had been steady, and this is later than a slow export would make it."""
+        gaps_us, gap_us = list(self._gaps_us)[-MISSED_EXPORTS:], export.end_us - self.end_us
+        if not self._is_steady or len(gaps_us) < MISSED_EXPORTS or max(gaps_us) - min(gaps_us) > SECOND_US:
+            return False
+        return max(gaps_us) + EXPORT_TIMEOUT_US < gap_us < self.patience_us
+
     def ending(self, connected_us: int | None = None) -> Ending:
         """Of a source that has stopped exporting. Its own connection lasted so much longer, if known."""
         outlived = connected_us is not None and connected_us > EXIT_WITHIN_US

@@ -36,7 +36,8 @@ def likeness_of(page: Page) -> Likeness | None:
     for stem in {series.name.partition("_")[0] for series, _ in page.points + page.levels}:
         if f"{stem}_" in page.exported:
             return Likeness(f"{stem}_")
-    return Likeness("", page.started_us) if page.started_us else None
+    started_us = page.started_us or min((point.start_us for _, point in page.points), default=0)
+    return Likeness("", started_us) if started_us or page.uptime_s is not None else None
 
 
 def counts_of(body: bytes, likeness: Likeness) -> Counts:

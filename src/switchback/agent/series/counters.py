@@ -2,7 +2,7 @@
 
 An SDK dates an observed counter from its first collection, whatever that had counted before. So a new series
 has the same bytes whether it holds new events or a past, and only the experiment can say which. `increases`
-finds the values that are first, and this decides on them. `spikes` checks those that have no date.
+finds the values that are first, and this decides on them. `pasts` checks those that have no date.
 """
 
 from switchback.agent.series.points import Point, Series

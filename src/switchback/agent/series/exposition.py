@@ -35,7 +35,15 @@ from switchback.schedule.selectors import plain_name
 
 ACCEPT = "application/openmetrics-text;version=1.0.0,text/plain;version=0.0.4;q=0.5,*/*;q=0.1"
 """Some clients say when a series began only in OpenMetrics."""
-START = "process_start_time_seconds"
+START, CRASHES = "process_start_time_seconds", "process_crashes_total"
+_UPTIMES = (
+    "process_uptime_seconds",
+    "envoy_server_uptime",
+    "rabbitmq_erlang_uptime_seconds",
+    "ClickHouseAsyncMetrics_Uptime",
+)
+_OWN_AGE = re.compile(rf"\n(\w+_{START}|{'|'.join(_UPTIMES)})(?:\{{[^\n]*\}})? ([0-9.e+]+)".encode())
+"""HAProxy gives its start a prefix, as does a client that is told to. Some servers give only an uptime."""
 _LINE = re.compile(
     rb'([\w:]+(?:[ \t]*\{(?:[^"}]|"(?:[^"\\]|\\.)*")*\}|(?=[ \t])))[ \t]*(\S+)(?:[ \t]+([^#\s]+))?\s*(?:#.*)?'
 )
@@ -96,7 +104,7 @@ class _Lines:
 
     def __init__(self, counters: frozenset[str], gauges: frozenset[str]) -> None:
         self.stems = {name.removesuffix(_TOTAL) for name in counters}
-        self._gauges = gauges | {START}
+        self._gauges = gauges | {START, CRASHES}
         names = "|".join(sorted(self.stems | self._gauges))
         self.pattern = re.compile(rf"\n[ \t]*((?:# (?:TYPE|UNIT) )?(?:{names})[^\n]*)".encode())
         self.known: dict[bytes, _Line] = {}
@@ -200,6 +208,9 @@ def parse_exposition(body: bytes, rules: Rules, openmetrics: bool = False) -> Pa
     for each, at_us in starts_us.items():
         if process_of(each, end_us := levels[each].end_us):
             page.starts_us[target_of(each)], page.sampled_us[target_of(each)] = at_us, end_us
+    if not (starts_us or samples.times_us):
+        _read_age(body, page)
+    page.crashes = {series: point.total for series, point in levels.items() if series.name == CRASHES}
     page.levels = [each for each in levels.items() if each[0].name in rules.gauges]
     if UP.name in rules.gauges and not any(series.name == UP.name for series in levels):
         page.levels.append((UP, Point(1.0)))
@@ -254,6 +265,18 @@ def _with_units(page: Page, units: dict[str, str]) -> None:
     page.points = [(its(series), point) for series, point in page.points]
     page.levels = [(its(series), point) for series, point in page.levels]
     page.refused |= {its(series): why for series, why in page.refused.items()}
+
+
+def _read_age(body: bytes, page: Page) -> None:
+    """A name with several series is of other processes."""
+    found = _OWN_AGE.findall(body)
+    counts = Counter(name for name, _ in found)
+    for name, number in (each for each in found if counts[each[0]] == 1):
+        with contextlib.suppress(ValueError):
+            if name.endswith(START.encode()):
+                page.started_us = max(page.started_us, time_us_of(float(number)))
+            else:
+                page.uptime_s = float(number)
 
 
 def _read_server(body: bytes, page: Page) -> None:

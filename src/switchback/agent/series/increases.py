@@ -12,13 +12,12 @@ those of the server behind it.
 import math
 from collections import Counter, deque
 from collections.abc import Hashable, Iterator
-from typing import NamedTuple
 
 import msgspec
 
 from switchback.agent.series.counters import BASELINE
 from switchback.agent.series.deltas import FORGOTTEN, Deltas, starts_of
-from switchback.agent.series.intervals import DOWN, LATE, Doubt, Increase
+from switchback.agent.series.intervals import DOWN, LATE, STALE, Doubt, Increase
 from switchback.agent.series.lives import Lives
 from switchback.agent.series.peers import INHERITED, Peers
 from switchback.agent.series.points import (
@@ -35,7 +34,7 @@ from switchback.agent.series.points import (
 )
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.servers import Down, Servers
-from switchback.agent.series.tracks import Track, outruns_its_past
+from switchback.agent.series.tracks import Track
 from switchback.clock import SECOND_US
 
 MAX_WAIT_US = 900 * SECOND_US
@@ -70,12 +69,6 @@ _WITHIN_ITS_VALUE = LATE, HIDDEN, INHERITED
 """What is unknown for these causes is no more than the series now has."""
 
 
-class Standing(NamedTuple):
-    value: float = 0.0
-    falls: int = 0
-    fell_lately: bool = False
-
-
 class Increases:
     """`see` each reading, and `settle` when a set of them is complete."""
 
@@ -91,8 +84,6 @@ class Increases:
         self.lives = Lives()
         self.probes = 0
         """So many more readings at once would show whether the unsettled ones are of several processes."""
-        self.may_be_mixed = False
-        """The latest settled exports have no instance id, and may be of workers that share a series."""
         self._listed_us = listed_us
         self._tracks: dict[Hashable, Track] = {}
         """An export's by their start too, since a process and the next may overlap."""
@@ -146,15 +137,6 @@ class Increases:
         """Some that were in the last export are not in the unsettled ones."""
         return any(track.seen < self._round and not track.absent for track in self._tracks.values())
 
-    def standing(self, series: Series) -> Standing:
-        track = self._tracks.get(self._key_of(series))
-        return Standing(track.last.count, track.all_falls, bool(track.falls)) if track else Standing()
-
-    def note_turns(self, series: Series) -> None:
-        """It has lately fallen, and that was no reset."""
-        if (key := self._key_of(series)) in self._fallen:
-            self._tracks[key].falls = _FALLS
-
     def _key_of(self, series: Series) -> Hashable:
         identity = identity_of(series)
         return series if series in self._tracks else (identity, self._latest_starts_ns.get(identity, 0))
@@ -194,8 +176,7 @@ class Increases:
             key = series if whole else (identity, point.start_ns)
             if (track := tracks.get(key)) is None:
                 track = tracks[key] = Track(series, point, self._unseen_from_us(point, reading))
-                if not self._begin(track, point, reading, was_lacking=True) and point:
-                    track.late_in = self._round
+                self._begin(track, point, reading, was_lacking=True)
                 latest_ns = self._latest_starts_ns.get(identity, 0)
                 self._latest_starts_ns[identity] = max(latest_ns, point.start_ns)
             elif (
@@ -238,23 +219,26 @@ class Increases:
         increases, doubts, round_ = self._increases, self._doubts, self._round
         taking_turns = self._taking_turns()
         self.complete_us, self.usual_us = reading.low_us, self._longest_us
-        shown, gone, kept_count, self.may_be_mixed = set[str](), [], False, False
-        is_unnamed_export = reading.page.is_anonymous and not reading.whole
+        shown, gone, kept_count = set[str](), [], False
+        fresh, overdue = set[str](), list[Track]()
         for key, track in self._tracks.items():
             if track.seen == round_ and not track.absent:
                 if key in taking_turns or track.series.name in taking_turns:
                     track.base, track.why = None, TURNS
                     track.from_us = min(track.from_us, self._checked_us or track.from_us)
                 kept_count = kept_count or bool(track.base and track.base.count > _REGROWN)
-                if is_unnamed_export and (track.falls or round_ - track.late_in <= _SOON):
-                    self.may_be_mixed |= outruns_its_past(track)
                 self._settle(track)
             if track.absent:
                 gone.append(key)
                 continue
             shown.add(track.series.name)
-            if track.end_us:
-                self._await(track, reading)
+            if track.end_us and not self._await(track, reading):
+                overdue.append(track)
+            else:
+                fresh.add(track.series.name)
+        for track in overdue if reading.whole else ():  # One series may have ended, but not all.
+            if track.moved and track.series.name not in fresh:
+                doubts.append(Doubt(track.series, track.low_us, reading.high_us, STALE, most=0))
         for key in gone:
             track = self._tracks[key]
             span = self.read_us or track.low_us, reading.high_us
@@ -271,8 +255,9 @@ class Increases:
                 if self._latest_starts_ns.get(identity_of(track.series), 0) <= track.newest_start_ns:
                     self._latest_starts_ns.pop(identity_of(track.series), None)
                 del self._tracks[key]
-        if self._resets and self.lives.is_anonymous and not (kept_count or taking_turns):
-            doubts += self._resets  # All its counters began again, so the process did.
+        hides_restarts = self.lives.is_anonymous or (reading.page.exported and not reading.page.server)
+        if self._resets and hides_restarts and reading.whole and not (kept_count or taking_turns):
+            doubts += self._resets  # All its counters began again, so the process or its server did.
             for track in (each for each in self._tracks.values() if each.absent):
                 track.last, track.why = Point(), RESTARTED
         if self.probes and (increases or taking_turns):
@@ -309,13 +294,15 @@ class Increases:
             self._doubts.append(Doubt(series, from_us, to_us, BASELINE, point.count, first=point))
         self._increases.append(increase)
 
-    def _await(self, track: Track, reading: Reading) -> None:
-        """Blocks wait for the next sample of a series that has its own times, until it is overdue."""
+    def _await(self, track: Track, reading: Reading) -> bool:
+        """Blocks wait for the next sample of a series that has its own times. False once that is overdue."""
         if reading.high_us - track.heard_us < max(self._longest_us, min(3 * track.gap_us, MAX_WAIT_US)):
             self.complete_us = min(self.complete_us, track.low_us)
-        elif not reading.whole:
+            return True
+        if not reading.whole:
             died = self._latest_starts_ns.get(identity_of(track.series), 0) > track.last.start_ns
             self._miss(track, track.high_us + (track.gap_us or self._longest_us), died)
+        return False
 
     def _miss(self, track: Track, to_us: int, died: bool = False) -> None:
         if not track.absent and (track.grown or died or track.seen - track.moved_in < _IDLE):
@@ -450,7 +437,6 @@ class Increases:
         self._probe_if(track.falls < _FALLS)
         track.base, track.why, track.fell_between = None, FELL, (to, start)
         track.falls, track.fell = track.falls + 1, self._round
-        track.all_falls += 1
         self._fallen.add(key)
 
     def _taking_turns(self) -> set[object]:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from switchback.agent.series.points import Point, Series
 
 LATE = "has a series that was first seen with a count of unknown age. It counts from then on"
+STALE = "has only samples whose times stand still, so what it has now is unknown"
 DOWN = "is of a server that its exporter cannot reach"
 
 

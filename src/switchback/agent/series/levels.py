@@ -2,20 +2,24 @@
 
 Every source of a cluster has the same ticks. So each is weighed by the time for which it lived, however often
 it is read, and the values of one tick add up to the cluster's.
+
+A scraped sample whose own time stands still is stale, as that of a dead container is. It is absent, and is
+named if its name has no other series, or if it comes back.
 """
 
 import math
 from bisect import bisect_left
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cache
+from statistics import median_high
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from switchback.agent.series.intervals import DOWN, Doubt
-from switchback.agent.series.points import MAX_SERIES, Page, Reading, Series, identity_of, process_of
+from switchback.agent.series.intervals import DOWN, STALE, Doubt
+from switchback.agent.series.points import MAX_SERIES, MEMORY, Page, Reading, Series, identity_of, process_of
 from switchback.agent.series.rules import OVERFLOWED, Rules
 from switchback.agent.series.servers import Down
 from switchback.clock import SECOND_US
@@ -24,6 +28,8 @@ from switchback.wire.series import SeriesRule
 
 STALE_US = 300 * SECOND_US
 """As in Prometheus, a sample stands for no longer than this."""
+_MISSED = 3
+"""Once its pace is known, it is stale when so many are overdue."""
 _COLLECTION_US = SECOND_US // 10
 """The gauges of one collection may be timed so far apart."""
 
@@ -96,12 +102,20 @@ class _Samples:
     """Between the last two."""
     longest_us: int = 0
     """Between two samples, for the time between them to be counted."""
+    own_us: int = 0
+    """The time that the last gave on a page, if any."""
     ended: bool = False
     ends_us: set[int] = field(default_factory=set)
     """Those of the times at which it ended. It had no value from there to the next."""
 
+    @property
+    def family(self) -> tuple[str, str]:
+        """The series that share it are sampled together."""
+        return self.series.name, self.process
+
     def end(self, stood_us: int) -> None:
-        """Its last value stood for so long."""
+        """Its last value stood for so long, unless it had gone stale."""
+        stood_us = min(stood_us, self.gap_us or stood_us) if self.own_us else stood_us
         if not self.ended:
             self.times_us.append(self.times_us[-1] + max(stood_us, 1))
             self.values.append(self.values[-1])
@@ -125,6 +139,9 @@ class Levels:
         """Every page since this time may have been cut short. 0 if the last was whole."""
         self._last_values: dict[Series, float] = {}
         """On an exporter's last page."""
+        self._stale: dict[Hashable, _Samples] = {}
+        self._gaps_us: dict[tuple[str, str], deque[int]] = defaultdict(lambda: deque(maxlen=MEMORY))
+        """By name and process, between the samples on a page that have their own times."""
 
     @property
     def series(self) -> int:
@@ -147,11 +164,21 @@ class Levels:
         if len(self._shown) > 2 * MAX_SERIES:
             self._shown = set(dead)
         self._dead = dead
+        lasts_us = {
+            key: min(max(_MISSED * median_high(its), longest_us), STALE_US)
+            for key, its in self._gaps_us.items()
+        }
         for series, point in page.levels:
             if rules.gauge_uses(series) and page.is_gauge.get(series.name, True) and series not in dead:
                 present.add(
                     key := identity_of(replace(series, instrument=0) if series.instrument else series)
                 )
+                if stale := self._stale.get(key):
+                    if stale.own_us == point.end_us:
+                        continue
+                    del self._stale[key]
+                    self._doubts += self._staleness(stale, reading)
+                    self._gaps_us[stale.family].append(max(point.end_us - stale.own_us, 0))
                 if self._cut_from_us and point.total and key not in self._samples:
                     self._unsaid.setdefault(key, (series, self._cut_from_us, MAY_BE_CUT))
                 if (samples := self._samples.get(key)) is None:
@@ -163,7 +190,12 @@ class Levels:
                     samples.values[-1] = samples.values[-1][0] + point.total, high_us
                 elif later_us > 1000:
                     samples.gap_us = time_us - samples.times_us[-1] if samples.times_us else 0
-                    samples.longest_us = STALE_US if point.end_us and reading.whole else longest_us
+                    samples.longest_us = longest_us
+                    if reading.whole and point.end_us:
+                        samples.longest_us = lasts_us.get(samples.family, STALE_US)
+                        if samples.own_us and not samples.ended:
+                            self._gaps_us[samples.family].append(samples.gap_us)
+                        samples.own_us = point.end_us
                     if samples.gap_us > samples.longest_us and not samples.ended and samples.values[-1][0]:
                         self._unsaid[key] = series, samples.times_us[-1], UNSAID
                     if unsaid := self._unsaid.pop(key, None):
@@ -180,6 +212,8 @@ class Levels:
             series = samples.series
             if not reading.whole:  # An exporter's pace was not known at its first export.
                 samples.longest_us = longest_us
+            elif samples.own_us:
+                samples.longest_us = lasts_us.get(samples.family, STALE_US)
             if series in dead:
                 samples.end(0)
             elif series in page.refused or (reading.whole and key not in present):
@@ -190,14 +224,30 @@ class Levels:
                 samples.end(reading.low_us - samples.heard_us)  # As in Prometheus.
             elif self._now_us - samples.heard_us > samples.longest_us and not samples.ended:
                 samples.end(samples.gap_us)
-                if samples.values[-1][0] and len(self._unsaid) < MAX_SERIES:
+                if samples.own_us:
+                    self._stale[key] = samples
+                elif samples.values[-1][0] and len(self._unsaid) < MAX_SERIES:
                     self._unsaid[key] = series, samples.times_us[-1], UNSAID
+        if self._stale or self._gaps_us:
+            self._review_stale(reading, present)
         self._cut_from_us = (self._cut_from_us or reading.low_us) * page.may_be_cut
         if reading.whole and not (page.refused or page.may_be_cut):  # What a scrape lacks has gone.
             self._unsaid = {key: each for key, each in self._unsaid.items() if key in present}
         self._doubts += (
             Doubt(series, last_us, reading.high_us, DOWN, died=True) for series in dead | were_dead
         )
+
+    def _review_stale(self, reading: Reading, present: set[Hashable]) -> None:
+        self._stale = {key: each for key, each in self._stale.items() if key in present}
+        fresh = {each.family for each in self._samples.values() if not each.ended}
+        for each in (each for each in self._stale.values() if each.family not in fresh):
+            self._doubts += self._staleness(each, reading)
+        for family in self._gaps_us.keys() - fresh - {each.family for each in self._stale.values()}:
+            del self._gaps_us[family]
+
+    @staticmethod
+    def _staleness(stale: _Samples, reading: Reading) -> list[Doubt]:
+        return [Doubt(stale.series, stale.times_us[-1], reading.high_us, STALE)] * bool(stale.values[-1][0])
 
     def _dead_series(self, page: Page, down: Down) -> set[Series]:
         """An app's own gauges of a server may still move."""

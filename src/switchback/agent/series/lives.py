@@ -5,14 +5,17 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
 
-from switchback.agent.series.points import CLOCK_SLACK_US, MEMORY, UP, Page, Reading, target_of
+from switchback.agent.series.points import CLOCK_SLACK_US, MEMORY, UP, Page, Reading, Series, target_of
 from switchback.agent.series.turnover import REPLACED_WITHIN_US
+from switchback.clock import SECOND_US
 from switchback.spans import Span
 from switchback.wire.series import is_same_start
 
 Change = Literal["restarted", "returned"]
 """A new process has answered, or one that lived beside the last."""
 Target = tuple[str, str]
+_UPTIME_LAG_S = 60
+"""A server may renew its uptime only so often."""
 
 
 @dataclass
@@ -21,7 +24,6 @@ class _Instance:
 
     start_us: int
     alive_us: int
-    had_up: bool
     absences: int = 0
     """The pages in a row that have lacked it, since `left_us`. A process that has crashed misses some."""
     left_us: int = 0
@@ -39,6 +41,8 @@ class Lives:
         self.restarted: dict[Target, int] = {}
         """If the latest page passes on other processes' samples: the last sign of life of each that has."""
         self._instances: dict[Target, _Instance] = {}
+        self._uptime: tuple[float, int] | None = None
+        """On the last page, and when that was read."""
         self._servers: deque[str] = deque(maxlen=MEMORY)
 
     def see(self, reading: Reading, read_us: int) -> Change | None:
@@ -56,11 +60,22 @@ class Lives:
             change = "returned" if server in servers else "restarted"
         elif self.was_refused and self.is_anonymous:
             change = "restarted"
+        elif self.is_anonymous:
+            change = self._by_uptime(reading)
+        self._uptime = None if reading.page.uptime_s is None else (reading.page.uptime_s, reading.low_us)
         self._started_us, self._newest_start_us = started_us, max(self._newest_start_us, started_us)
         self.was_refused = False
         if server and not (servers and server == servers[-1]):
             servers.append(server)
         return change
+
+    def _by_uptime(self, reading: Reading) -> Change | None:
+        if not self._uptime or reading.page.uptime_s is None:
+            return None
+        grown_s = reading.page.uptime_s - self._uptime[0]
+        if grown_s > (reading.high_us - self._uptime[1]) / SECOND_US + _UPTIME_LAG_S:
+            return "returned"
+        return "restarted" if grown_s < 0 else None
 
     def awaited_from_us(self, now_us: int) -> list[int]:
         """A process that has left the page may have crashed, which only its return can show."""
@@ -84,16 +99,31 @@ class Lives:
             if target in before and not is_same_start(before[target].start_us, start_us)
         }
         self._instances = {
-            target: _Instance(start_us, page.sampled_us[target] + reading.shifts_us[0], target in listed)
+            target: _Instance(start_us, page.sampled_us[target] + reading.shifts_us[0])
             for target, start_us in page.starts_us.items()
         }
         for target in before.keys() - page.starts_us.keys():
             each = before[target]
             each.absences, each.left_us = each.absences + 1, each.left_us or now_us
-            each.unlisted_us = (each.unlisted_us or now_us) if each.had_up and target not in listed else 0
+            each.unlisted_us = (each.unlisted_us or now_us) if target not in listed else 0
             was_scaled_in = each.unlisted_us and now_us - each.unlisted_us > REPLACED_WITHIN_US
             if each.absences < MEMORY and not was_scaled_in:
                 self._instances[target] = each
+
+
+class Crashes:
+    """Of the workers behind one page. Their counts outlive them, so only their supervisor can tell."""
+
+    def __init__(self) -> None:
+        self._counts: dict[Series, float] | None = None
+
+    def have_grown(self, page: Page) -> bool:
+        """A series that is new on a page which passes on others' samples may have any past."""
+        before, self._counts = self._counts, page.crashes
+        return before is not None and any(
+            count > before.get(series, count if page.starts_us else 0)
+            for series, count in page.crashes.items()
+        )
 
 
 class Starts:

@@ -3,20 +3,22 @@
 A fault in a series touches only the metrics that are made of it.
 """
 
+import math
 from collections import Counter, defaultdict
 
 from switchback.agent.series.counters import begins_at_zero, counting
 from switchback.agent.series.increases import Increases
 from switchback.agent.series.intervals import Doubt, Increase, Interval
 from switchback.agent.series.levels import Level, Levels
-from switchback.agent.series.lives import Starts
+from switchback.agent.series.lives import Crashes, Starts
+from switchback.agent.series.matching import Finding
 from switchback.agent.series.namesakes import Namesakes
+from switchback.agent.series.pasts import Pasts
 from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import Reading
 from switchback.agent.series.row_maker import UNREAD, RowMaker, Settled
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.shown import Shown
-from switchback.agent.series.spikes import Spikes
 from switchback.agent.series.stamps import Stamps
 from switchback.agent.series.writers import REPEATED, SEVERAL, Writers
 from switchback.spans import Span, union
@@ -41,7 +43,11 @@ class Meter(RowMaker):
         self._starts, self._namesakes, self.shown = Starts(), Namesakes(), Shown()
         self._namesake_doubts: list[Doubt] = []
         self._matched: set[tuple[object, ...]] = set()
-        self._spikes, self._writers, self._ahead = Spikes(self.increases), Writers(peers), Interval([], set())
+        self._pasts, self._writers, self._ahead = Pasts(), Writers(), Interval([], set())
+        self._crashes = Crashes()
+        self._unidentified: dict[str, str] = {}
+        self._was_unidentified: dict[str, str] = {}
+        """As in `Page`, for the unsettled readings and for those before. An increase rests on both."""
         self._readings = self._longest_us = 0
         self._silence: tuple[int, int] | None = None
         """Since when it has not answered, and from when an answer is too late for that to go unnamed."""
@@ -56,6 +62,13 @@ class Meter(RowMaker):
         return max(self.increases.series + self._levels.series, self._unsettled)
 
     @property
+    def has_failed(self) -> bool:
+        """Its latest scrape did."""
+        return self.increases.lives.was_refused or bool(
+            self._silence and self._silence[1] <= self._silence[0]
+        )
+
+    @property
     def withheld(self) -> Span | None:
         """Of the increases that are settled, and not yet in rows."""
         times_us = [*(each.from_us for each in self._ahead.increases), *self._held_from_us]
@@ -63,7 +76,7 @@ class Meter(RowMaker):
 
     @property
     def _held_from_us(self) -> list[int]:
-        return [] if (from_us := self._spikes.held_from_us) is None else [from_us]
+        return [] if (from_us := self._pasts.held_from_us) is None else [from_us]
 
     def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
         """An interval over `longest_us` has missed a reading, and is excluded."""
@@ -88,6 +101,9 @@ class Meter(RowMaker):
             self._levels.interrupt()
             from_us = min([read_us or reading.low_us, *self.increases.lives.restarted.values()])
             self._unread = [*union(self._unread, [(from_us, reading.high_us)])]
+        if self._crashes.have_grown(reading.page) and read_us:
+            self._unread = [*union(self._unread, [(read_us, reading.high_us)])]
+        self._unidentified |= reading.page.unidentified
         self._levels.see(reading, rules, longest_us, self.increases.down)
         self.shown.see(reading, longest_us)
         self._readings, page = self._readings + 1, reading.page
@@ -118,10 +134,10 @@ class Meter(RowMaker):
             self._silence = read_us, 0
 
     def note_silence(self, at_us: int, patience_us: int) -> None:
-        """It has failed to answer in some other way."""
+        """There is no reading for some other reason. That is an outage if it lasts for `patience_us`."""
         self.forget_process()
-        since_us = self.increases.read_us or at_us
-        self._silence = self._silence or (since_us, since_us + patience_us)
+        since_us, late_us = self._silence or (self.increases.read_us or at_us, math.inf)
+        self._silence = since_us, int(min(late_us, since_us + patience_us))
 
     def doubt_gauges(self, span: Span, stamps: Stamps, why: str = UNREAD) -> list[Uncertain]:
         """For a time in which the source lived, and gave no gauge, and so no `up`."""
@@ -139,6 +155,7 @@ class Meter(RowMaker):
             self._matched.clear()
         self._usual_us = self.increases.usual_us
         self._review_names()
+        self._refuse_unidentified(read_us, settled)
         self.is_settled = True
         if (from_us := self._writers.several.from_us) is not None:
             span = max(from_us, self.increases.uncounted_from_us), self._now_us
@@ -154,7 +171,7 @@ class Meter(RowMaker):
         self._writers.note_named(self._now_us)
         doubts, self._namesake_doubts = doubts + self._namesake_doubts, []
         new = Interval(increases, self._name(doubts, increases, read_us, stamps, settled))
-        sifted = self._spikes.sift(new, stamps.rules_at(self._now_us), self._now_us, final)
+        sifted = self._pasts.sift(new, stamps.rules_at(self._now_us), final)
         for (counted, invalid), doubts in sifted:
             invalid |= self._name(doubts, counted, None if counted else read_us, stamps, settled)
         *earlier, latest = (each.counted for each in sifted)
@@ -175,6 +192,14 @@ class Meter(RowMaker):
         open_blocks = stamps.blocks_at(passed_us := max(settled.watermark_us, earliest_us))
         self.increases.lives.forget_absent(lambda us: us < passed_us and stamps.blocks_at(us) != open_blocks)
         return settled
+
+    def _refuse_unidentified(self, read_us: int | None, settled: Settled) -> None:
+        span = read_us or max(self._opened_us, self.increases.uncounted_from_us), self._now_us
+        for metric, why in sorted((self._was_unidentified | self._unidentified).items()):
+            self._findings[metric] = Finding("blind", why, "invalid")
+            settled.uncertain += [self._doubt(metric, span, "")] * (span[0] < span[1])
+        if not self.is_settled:
+            self._was_unidentified, self._unidentified = self._unidentified, {}
 
     def _ready(self, interval: Interval, final: bool) -> Interval:
         """A request waits one reading for its error, if that is in a series whose samples come later."""

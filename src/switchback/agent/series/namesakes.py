@@ -2,7 +2,7 @@
 
 The one that is spelt more like the name counts. But an export of deltas leaves that out while it is idle, and
 then looks like one from after a rename. A process cannot be deployed and keep its connection, so there the
-other is left out. Anywhere else it counts, and is in doubt once the source has shown that it has both.
+other is left out. On a new connection it counts, and is in doubt once the source has shown that it has both.
 """
 
 from dataclasses import dataclass

@@ -36,10 +36,7 @@ class Peers:
         self.meanings: dict[tuple[SeriesRule, str], set[str]] = defaultdict(set)
         """The kinds and units that each of a rule's names has stood for."""
         self._starts: OrderedDict[int, _Holder] = OrderedDict()
-        self._points: OrderedDict[int, _Holder] = OrderedDict()
         """Each with the first source to have had it."""
-        self._latest: OrderedDict[int, _Holder] = OrderedDict()
-        """The last source to have had each series with its start."""
 
     def keep_only(self, rules: frozenset[SeriesRule]) -> None:
         """A later experiment with the same rule must not go by what an earlier one met."""
@@ -60,30 +57,6 @@ class Peers:
         return own.may_repeat(
             _first(self._starts, (identity_of(series), point.start_ns, process_us), own), point
         )
-
-    def copies(self, source: object, points: list[tuple[Series, Point]]) -> list[Point]:
-        """Those that another source has had from an SDK, as when two Collectors pass them on."""
-        found = [point for series, point in points if self._is_copy(source, series, point)]
-        if len(found) == len(points):
-            return found
-        return [point for point in found if not _is_coarse(point) or (point.start_us and point)]
-
-    def takes_over(self, source: object, series: Series, point: Point) -> bool:
-        """Another source was the last to have this series with this start, as behind a load balancer."""
-        if not _sdk_of(series.shared) or point.delta or not point.start_us:
-            return False
-        key, own = (identity_of(series), point.start_ns), _Holder(source, series.shared)
-        last, self._latest[hash(key)] = _first(self._latest, key, own), own
-        return own.may_repeat(last, point)
-
-    def _is_copy(self, source: object, series: Series, point: Point) -> bool:
-        if not _sdk_of(series.shared):
-            return False
-        key, own = (
-            (identity_of(series), point.start_ns, point.end_us, point.count),
-            _Holder(source, series.shared),
-        )
-        return own.may_repeat(_first(self._points, key, own), point)
 
 
 def _first(kept: OrderedDict[int, _Holder], key: tuple[object, ...], own: _Holder) -> _Holder:

@@ -164,12 +164,18 @@ class Page:
     """The same for each process whose samples it passes on, by `target_of`."""
     sampled_us: dict[tuple[str, str], int] = field(default_factory=dict)
     """When each of those last answered, by the page's clock."""
+    uptime_s: float | None = None
+    """For how long the process has run, if it says that and not when it began."""
+    crashes: dict[Series, float] = field(default_factory=dict)
+    """How many of the workers behind it have crashed, as their supervisor counts them."""
     server: str = ""
     """What names this run of the server behind an exporter, if it says."""
     ups: dict[Series, bool] = field(default_factory=dict)
     """Whether the servers behind it can be reached, wanted or not. See `servers`."""
     is_anonymous: bool = False
-    """It does not say which process it is of: by a start time or a run id, or by an OTLP instance id."""
+    """It has no start time or run id, or no OTLP instance id."""
+    unidentified: dict[str, str] = field(default_factory=dict)
+    """The metrics that cannot be counted from it, each with what to change. See `identity`."""
     may_be_cut: bool = False
     """Neither its format nor its answer says where it ends, so a series that it lacks may still exist."""
     unwanted: list[tuple[Series, Point]] = field(default_factory=list)
@@ -217,6 +223,9 @@ class Page:
 
 class Line(Protocol):
     """A connection straight from a process's SDK."""
+
+    is_kept: bool
+    """Or else it is closed after each request, which says nothing of its process."""
 
     def is_beside(self, other: "Line") -> bool:
         """The other is a second connection, still open, and neither has carried another source."""

@@ -16,6 +16,7 @@ from google.protobuf.message import Message
 from google.rpc.status_pb2 import Status
 from opentelemetry.proto.collector.metrics.v1.metrics_service_pb2 import ExportMetricsServiceResponse
 
+from switchback.agent.series import identity
 from switchback.agent.series.cadence import EXPORT_TIMEOUT_US, REMEMBERED, Cadence
 from switchback.agent.series.machine import here, is_local
 from switchback.agent.series.otlp import Export, Resource, by_source, exports_of, is_wanted, parse_export
@@ -76,7 +77,6 @@ class _Line:
     sources: set[str] = field(default_factory=set)
     """The first two that it has carried. With two, it is a proxy's, and says nothing of who wrote what."""
     is_kept: bool = True
-    """Or else it is closed after each request, which says nothing of its process."""
 
     def note(self, names: Iterable[str]) -> None:
         if len(self.sources) < 2:
@@ -102,10 +102,22 @@ class _Exporter:
     line: _Line | None = None
     connected_us: int = 0
     """When its line was last seen open."""
+    first_us: int = 0
+    """The time of its first export."""
+    shows_restarts: bool = False
+    was_taken: bool = False
+    """Its last request was."""
 
     @property
     def is_connected(self) -> bool:
         return bool(self.line and not self.line.transport.is_closing())
+
+    def refusals(self, export: Export, rules: Rules) -> identity.Refusals:
+        """A new process has no counter until it has served something."""
+        self.first_us = self.first_us or export.end_us
+        self.shows_restarts |= identity.shows_restarts(export.page)
+        is_new = export.end_us - self.first_us < self.cadence.patience_us
+        return identity.of_export(export.page, self.line, rules, is_dated=self.shows_restarts or is_new)
 
 
 class Receiver:
@@ -118,7 +130,7 @@ class Receiver:
         """Of the latest sources to have gone. They may only be idle."""
         self._gaps_us: dict[str, deque[int]] = {}
         """By service."""
-        self._latest: deque[tuple[bytes, bool]] = deque(maxlen=_SAMPLED)
+        self._latest: deque[tuple[bytes, bool, _Line | None]] = deque(maxlen=_SAMPLED)
         self._lines: WeakKeyDictionary[object, _Line] = WeakKeyDictionary()
         self._tasks: asyncio.TaskGroup | None = None
         self._port: Source | None = None
@@ -152,10 +164,12 @@ class Receiver:
     async def sample(self, rules: Rules) -> list[tuple[Page, Rules]]:
         """What the sources in the latest requests have for these rules."""
         pages, wall_us = dict[tuple[str, frozenset[str]], Page](), self._clock.wall_us()
-        for body, is_json in list(self._latest):
+        lines: dict[str, _Line | None] = {}
+        for body, is_json, line in list(self._latest):
             with contextlib.suppress(InputError):
                 _, exports = await self._parsed(body, is_json, rules, wall_us)
                 pages |= {(name, each.names): each.page for name, its in exports.items() for each in its}
+                lines |= dict.fromkeys(exports, line)
         by_name: dict[str, Page] = {}
         for (name, _), page in pages.items():
             whole = by_name.setdefault(name, Page())
@@ -164,6 +178,9 @@ class Receiver:
             whole.refused |= page.refused
             whole.is_gauge |= page.is_gauge
             whole.is_anonymous = page.is_anonymous
+        is_dated = any(map(identity.shows_restarts, pages.values()))  # The sample may lack a part of each.
+        for name, page in by_name.items():
+            page.unidentified = identity.of_export(page, lines[name], rules, is_dated=is_dated)
         return [(page, rules) for page in by_name.values()]
 
     async def _parsed(
@@ -234,7 +251,7 @@ class Receiver:
         }
         resources = {names[name]: each for name, each in found.items()}
         exports = {names[name]: its for name, its in exports.items()}
-        self._latest.append((body, is_json))
+        self._latest.append((body, is_json, line))
         if line:
             line.note(resources)
         wanted = {name: its for name, its in exports.items() if any(_is_wanted(each.page) for each in its)}
@@ -322,7 +339,9 @@ class Receiver:
         source.say("")
         # A gap in a busy process's deltas is a death if its connection has broken too.
         broke_off = bool(exporter.line) and not (exporter.is_connected or cadence.may_idle)
-        exporter.line = line
+        # With no Collector to lose it, and no refusal, an export that is missed shows an outage.
+        is_heard = bool(exporter.line and line and exporter.was_taken)
+        exporter.line, exporter.was_taken = line, False
         delay_us = arrived.high_us - end_us if end_us else offset_us
         least_us, most_us = exporter.skew.shifts_us(delay_us, offset_us)
         yielded_us = self._clock.monotonic_us()
@@ -335,13 +354,15 @@ class Receiver:
             at_us = min(export.end_us, end_us)
             span = (at_us + least_us, at_us + most_us) if at_us else arrived
             reading = Reading(export.page, *span, (least_us, most_us), False, line)
+            export.page.unidentified = exporter.refusals(export, source.rules)
             await source.see(reading, source.rules, cadence.patience_us)
-            if broke_off and cadence.has_restarted(export):
+            if (broke_off and cadence.has_restarted(export)) or (is_heard and cadence.has_missed(export)):
                 source.doubt((cadence.end_us + least_us, at_us + most_us), "", died=True)
             if export.end_us and (lost := cadence.take(export, line)):
                 source.doubt((lost[0] + least_us, lost[1] + most_us), LOST, died=broke_off)
                 if source.meter:
                     source.meter.shown.note_gap(lost[1] + most_us)
+        exporter.was_taken = True
         was_news, exporter.arrived_us = exporter.heard_us == exporter.arrived_us, self._clock.monotonic_us()
         exporter.heard_us = exporter.arrived_us if was_news else exporter.heard_us
 

@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import aiohttp
 
 from switchback.agent.options import Scraping
+from switchback.agent.series import identity
 from switchback.agent.series.census import Counts, Likeness, counts_of, likeness_of, twins_among
 from switchback.agent.series.discovery import Discovery, Target, Targets, given, merged
 from switchback.agent.series.exposition import ACCEPT, check_whole, parse_exposition
@@ -18,13 +19,14 @@ from switchback.agent.series.machine import here, is_local
 from switchback.agent.series.points import Page, Reading
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.share import Share
-from switchback.agent.series.source import NOT_OWNER, Ending, Source
+from switchback.agent.series.source import NOT_OWNER, Ending, NotCountingError, Source
 from switchback.agent.series.sources import Sources
 from switchback.agent.series.stamps import blocks_at
 from switchback.agent.series.turnover import Turnover
 from switchback.agent.series.twins import Place, Twins
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import InputError, SwitchbackError
+from switchback.node.stamper import FOREVER_US
 from switchback.wire.source_names import name_of
 
 MAX_BODY_BYTES = 64 << 20
@@ -41,6 +43,9 @@ class _Followed:
     url: str
     target: Target
     unlisted: bool = False
+    last_listed_us: int = 0
+    """Once it is unlisted."""
+    is_local: bool = False
     is_known: bool = False
     """A server has heard of its stream, so that blocks wait for it."""
     changed: asyncio.Event = field(default_factory=asyncio.Event)
@@ -84,8 +89,10 @@ class Scraper:
         for each, answer in zip(followed, answers, strict=True):
             with contextlib.suppress(InputError):
                 if answer:
-                    page = await self._sources.parsed(len(answer.body), partial(_page, answer, rules))
-                    found.append((page, rules.under(each.target.listings)))
+                    its = rules.under(each.target.listings)
+                    found.append(
+                        (await self._sources.parsed(len(answer.body), partial(_page, answer, its)), its)
+                    )
         return found
 
     def _follow(self, tasks: asyncio.TaskGroup, session: aiohttp.ClientSession, listed_us: int) -> None:
@@ -93,6 +100,7 @@ class Scraper:
         for url, each in self._followed.items():
             if listed.get(url) != each.target:
                 each.target, each.unlisted = listed.get(url, each.target), each.unlisted or url not in listed
+                each.last_listed_us = each.last_listed_us or listed_us * each.unlisted
                 each.changed.set()
         for url in () if self._stopping.is_set() else listed.keys() - self._followed.keys():
             self._followed[url] = _Followed(url, listed[url])
@@ -121,22 +129,32 @@ class Scraper:
                 else:
                     own.say(discovery.skipped and f"{discovery.skipped}.")
                     if all(each.is_known for each in self._followed.values()):
-                        own.vouch(was_unread=had_failed)
+                        own.vouch(was_unread=had_failed, until_us=self._awaited_from_us(own))
                         had_failed = False
                     listed_us = began.low_us if began else 0
                 await _wait(self._stopping, every_s)
             self._lists.remove(own)
             own.end("unread" if failure or had_failed else "complete")
 
+    def _awaited_from_us(self, own: Source) -> int:
+        """A block waits to learn whether a target that left the list in it had died."""
+        if not (now := own.now()):
+            return FOREVER_US
+        blocks = blocks_at(own.grant_state, now.low_us)
+        leaving = filter(None, (each.last_listed_us for each in self._followed.values()))
+        earlier = [at_us for at_us in leaving if blocks_at(own.grant_state, at_us) != blocks]
+        return min(earlier + self._turnover.awaited_from_us(now.low_us, blocks), default=FOREVER_US)
+
     async def _read(self, session: aiohttp.ClientSession, followed: _Followed, listed_us: int) -> None:
         url, loop = followed.url, asyncio.get_running_loop()
         places, name = await _places(url), name_of(url)
         addresses = [address for address, *_ in places]
-        if is_near := is_local(urlsplit(url).hostname or "", addresses):
+        followed.is_local = is_local(urlsplit(url).hostname or "", addresses)
+        if followed.is_local:
             name = here(name, addresses)
         async with self._sources.opened(name) as source:
             source.listed_us, source.listings = listed_us, followed.target.listings
-            followed.share = Share(url, source, self._twins, is_local=is_near)
+            followed.share = Share(url, source, self._twins, is_local=followed.is_local)
             self._twins.add(url, places)
             while not (source.ready or followed.unlisted):
                 await source.until_ready(FILES_EVERY_S)
@@ -173,18 +191,26 @@ class Scraper:
         if answered and is_moving() and not self._stopping.is_set():
             await _wait(self._stopping, min(self._every_s, FILES_EVERY_S))  # It may be draining.
             answered = await self._scrape(session, followed, source) and not is_moving()
+        is_overdue = source.silent_us > self._patience_us(followed) + TIMEOUT_S * SECOND_US
         if self._stopping.is_set() and any(followed.url in each for each in self._listed.values()):
-            return "handed_over"
+            # A pod or a host that stops in order ends its app, and then the agent beside it.
+            has_gone = source.meter and source.meter.increases.lives.was_refused
+            return "uncertain" if followed.is_local and has_gone and not is_overdue else "handed_over"
         if answered:
             return "complete"
-        if source.silent_us > self._patience_us(followed) + TIMEOUT_S * SECOND_US:
+        if is_overdue or (source.problem and self._paired(source, followed.last_listed_us, arrives=False)):
             return "unread"
-        return "unread" if source.problem and self._paired(source, arrives=False) else "uncertain"
+        return "uncertain"
 
-    def _paired(self, source: Source, *, arrives: bool) -> int | None:
+    def _paired(self, source: Source, from_us: int = 0, *, arrives: bool) -> int | None:
         if not (source.owns and source.rules.rules and (now := source.now())):
             return None
-        return self._turnover.pair(now.low_us, blocks_at(source.grant_state, now.low_us), arrives=arrives)
+        blocks = partial(blocks_at, source.grant_state)
+        since = (from_us, blocks(from_us)) if from_us else None
+        block_us = min((each.block_us for each in source.grant_state.experiments), default=0)
+        return self._turnover.pair(
+            now.low_us, blocks(now.low_us), arrives=arrives, since=since, block_us=block_us
+        )
 
     def _every_s_of(self, followed: _Followed) -> float:
         return followed.target.every_s or self._every_s
@@ -205,8 +231,9 @@ class Scraper:
             if source.meter and (now := source.now()):
                 if isinstance(error, RefusedError):
                     source.meter.note_refusal(now.low_us)
-                else:
-                    source.meter.note_silence(now.low_us, self._patience_us(followed))
+                else:  # As in Prometheus, each failed scrape is an outage. A new target may be starting.
+                    is_excused = isinstance(error, NotCountingError) or not source.meter.increases.read_us
+                    source.meter.note_silence(now.low_us, self._patience_us(followed) * is_excused)
             source.say(
                 NOT_OWNER if source.is_anothers else f"It is not read, since {str(error).rstrip('.')}."
             )
@@ -311,6 +338,7 @@ def _page(answer: Answer, rules: Rules) -> Page:
     check_whole(answer.body, openmetrics := "openmetrics" in answer.kind)
     page = parse_exposition(answer.body, rules, openmetrics)
     page.may_be_cut = not (openmetrics or answer.has_length)
+    page.unidentified = identity.of_page(page, rules)
     return page
 
 

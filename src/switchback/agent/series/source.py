@@ -53,13 +53,18 @@ NOT_OWNER = "Another agent owns it, or its server. This one will take over when 
 EXIT_WITHIN_US = 2 * SECOND_US
 """A process that is connected for longer after its last export may have gone on serving."""
 Ending = Literal["complete", "exited", "uncertain", "unread", "handed_over"]
-"""What is named of the time since the last reading. `exited` is `uncertain` for `EXIT_WITHIN_US`, and the
-last names the time to come as well."""
+"""What is named of the time since the last reading. `exited` is `uncertain` for `EXIT_WITHIN_US`. The last is
+for a source that outlives its agent: it is `uncertain` until it is read again, and has died only if it had
+stopped answering."""
 
 _NO_ROWS = Part([], 0, 0)
 _ANSWERED_WITHIN_US = SECOND_US
 
 log = logging.getLogger("switchback")
+
+
+class NotCountingError(UnavailableError):
+    """The agent cannot take a reading just now, which is no fault of the source."""
 
 
 @lru_cache(256)
@@ -248,9 +253,9 @@ class Source(AgentStream):
     async def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
         """It was read for `rules`. Nothing is sent until `settle`."""
         if not (self.owns and self.meter and self.ready):
-            raise UnavailableError(NOT_OWNER if self.is_anothers else "No server answers.")
+            raise NotCountingError(NOT_OWNER if self.is_anothers else "No server answers.")
         if not self.has_room:
-            raise UnavailableError("The agent's spool is full.")
+            raise NotCountingError("The agent's spool is full.")
         if self.meter.increases.is_full and self.meter.is_settled:
             self._begin(0)
         meter, series = (
@@ -259,7 +264,7 @@ class Source(AgentStream):
         )
         await self._sources.metered(series + meter.series, partial(meter.see, reading, rules, longest_us))
         if meter is not self.meter:
-            raise UnavailableError("No server answers.")
+            raise NotCountingError("No server answers.")
 
     async def settle(self) -> None:
         """The readings since the last call make a whole. No other call may overlap this, or `see`."""
@@ -351,13 +356,13 @@ class Source(AgentStream):
         self.cut([], seen, self._sent_us)
         self.link.renew()
 
-    def vouch(self, *, was_unread: bool) -> None:
-        """For a stream that has no series: it has been read just now."""
+    def vouch(self, *, was_unread: bool, until_us: int = FOREVER_US) -> None:
+        """For a stream that has no series: it has been read just now. Blocks wait from `until_us` on."""
         self._watch_link()
         if self.meter and (now := self.now()):
             unread = [(self._unread_from_us, now.low_us)] if was_unread and self.rules.rules else []
             if unread or self._is_due(now.low_us):
-                self._report(now.low_us, unread)
+                self._report(min(now.low_us, until_us), unread)
             self.meter.complete_us = self.meter.increases.read_us = now.low_us
 
     def idle(self, lag_us: int) -> None:
@@ -390,11 +395,13 @@ class Source(AgentStream):
             to_us += EXIT_WITHIN_US * (ending == "exited")
             uncertain = self.meter.doubt_all((from_us, to_us), "", self.stamps()) if from_us < to_us else []
         elif self.rules.rules:
-            ahead_us = max((each.lease_us for each in self.grant_state.experiments), default=0)
-            unread = [(from_us, now.high_us + ahead_us * (ending == "handed_over"))]
-            if ending == "handed_over" and not self.meter.increases.lives.was_refused:
+            goes_on, until_us = ending == "handed_over", from_us
+            if self.meter.has_failed or not goes_on:
+                ahead_us = max((each.lease_us for each in self.grant_state.experiments), default=0)
+                unread = [(from_us, until_us := now.high_us + ahead_us * goes_on)]
+            if goes_on and not self.meter.increases.lives.was_refused:
                 metrics, self._left_by = {rule.metric for rule in self.rules.rules}, self._sources.agent
-                uncertain = [Uncertain(each, unread[0][1], UNTIL_READ_US) for each in sorted(metrics)]
+                uncertain = [Uncertain(each, until_us, UNTIL_READ_US) for each in sorted(metrics)]
         self._report(now.high_us, unread, uncertain)
 
     @property

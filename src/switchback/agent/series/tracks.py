@@ -5,9 +5,6 @@ import msgspec
 from switchback.agent.series.intervals import LATE
 from switchback.agent.series.points import MEMORY, Point, Series
 
-_FASTER = 3
-"""Times its mean pace since it began."""
-
 
 class Track(msgspec.Struct, gc=False):
     series: Series
@@ -40,19 +37,9 @@ class Track(msgspec.Struct, gc=False):
     falls: int = 0
     fell: int = 0
     fell_between: tuple[float, float] = (0.0, 0.0)
-    all_falls: int = 0
-    late_in: int = -MEMORY
-    """When it was first seen, if that was with a count of unknown age."""
     came_back: bool = False
     """After a fall, it leapt to where it had been."""
 
     def count_from_zero(self, point: Point, from_us: int, is_undated: bool = False) -> None:
         self.base, self.grown, self.last = Point(0.0, None if point.buckets is None else {}), point, point
         self.from_us, self.is_first, self.is_undated = from_us, bool(point), is_undated
-
-
-def outruns_its_past(track: Track) -> bool:
-    if not (track.base and track.grown):
-        return False
-    took_us, age_us = track.last.end_us - track.base.end_us, track.base.end_us - track.base.start_us
-    return track.grown.count * age_us > _FASTER * track.base.count * took_us

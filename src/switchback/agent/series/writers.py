@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from switchback.agent.series.counters import begins_at_zero
-from switchback.agent.series.peers import Peers, is_rounded
+from switchback.agent.series.peers import is_rounded
 from switchback.agent.series.points import (
     MAX_SERIES,
     MEMORY,
@@ -68,12 +68,11 @@ class Sign:
 
 
 class Writers:
-    def __init__(self, peers: Peers) -> None:
+    def __init__(self) -> None:
         self.several, self.mixed = Sign(), Sign()
         """The second says that not even their counters can be told apart."""
         self.repeated_from_us: int | None = None
         """Of the time that is yet to be named, since a second writer's points may have passed for a retry."""
-        self._peers, self._source = peers, object()
         self._exports = 0
         self._latest: dict[Hashable, dict[tuple[int, Labels], _Latest]] = {}
         """By series, and then by its start and its resource, either of which may be a writer's own."""
@@ -81,14 +80,11 @@ class Writers:
     def see(self, reading: Reading, rules: Rules, longest_us: int) -> None:
         page, self._exports = reading.page, self._exports + 1
         counters, levels = page.points + page.unwanted, [e for e in page.levels if e[0].name != UP.name]
-        mixed_us = list[int]()
-        if page.is_anonymous and not reading.line:
-            mixed_us += (each.end_us for each in self._of_another(page.points + levels))
         if not reading.line:  # Or else connections show who wrote what.
             self._note_repeats(page.points + levels, reading)
         earlier = [own for each in counters if not each[1].delta and (own := self._own(*each))]
         clashes = [clash for each in counters for clash in self._take(*each, reading.line, rules)]
-        mixed_us += (each.from_us for each in clashes if not each.has_own_start)
+        mixed_us = [each.from_us for each in clashes if not each.has_own_start]
         clashes += (clash for each in levels for clash in self._take(*each, reading.line, rules))
         self.several.see(mixed_us + [each.from_us for each in clashes], reading, longest_us)
         if self.several.from_us is not None:
@@ -106,17 +102,6 @@ class Writers:
 
     def _own(self, series: Series, point: Point) -> _Latest | None:
         return self._latest.get(identity_of(series), {}).get(_key_of(series, point))
-
-    def _of_another(self, points: list[tuple[Series, Point]]) -> list[Point]:
-        """With no instance id, Collectors that add different attributes make two sources of one process.
-
-        Two processes share a start in whole milliseconds by chance, so any start of its own clears a source.
-        """
-        taken = [(each, self._peers.takes_over(self._source, *each)) for each in points]
-        known = [(each[1], is_taken) for each, is_taken in taken if each[1].start_us and self._own(*each)]
-        are_all = all(is_taken for _, is_taken in known)
-        returned = [point for point, is_taken in known if is_taken and (are_all or point.start_us % 1000)]
-        return returned + self._peers.copies(self._source, points)
 
     def _note_repeats(self, points: list[tuple[Series, Point]], reading: Reading) -> None:
         """Only a retry can repeat a time that is finer than a millisecond."""
@@ -136,10 +121,10 @@ class Writers:
         last_us = point.start_us if point.delta else own.point.end_us if own else 0
         for (its_start_ns, resource), (its, its_line, _, _) in writers.items():
             from_us = last_us or start_ns // 1000 * (its_start_ns != start_ns)
-            if abs(its.end_us - end_us) <= _APART_US:
-                clashes = resource != series.shared
-            elif line and its_line and line.is_beside(its_line):
+            if line and its_line and line.is_beside(its_line) and its.end_us != end_us:
                 clashes = True
+            elif abs(its.end_us - end_us) <= _APART_US:
+                clashes = resource != series.shared
             elif start_ns and its_start_ns == start_ns and not own:
                 # An attribute may come or go, but not change.
                 clashes = not (resource <= series.shared or series.shared <= resource)

@@ -1,0 +1,207 @@
+"""Each set-up of docs/existing-metrics.md reaches "Ship it", with the page's own metrics and recipes.
+
+The OTLP set-ups ship in `test_sources.py`.
+"""
+
+import asyncio
+import re
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+from urllib.parse import urlsplit
+
+import prometheus_client
+import pytest
+from prometheus_client.multiprocess import MultiProcessCollector
+from prometheus_client.values import MultiProcessValue
+
+from switchback.agent.options import Scraping
+from switchback.agent.series.fetch import Answer, RefusedError
+from tests.agent.series.meters import S, T
+from tests.contracts.sources.ledgers import ARMS, BLOCKS, TREATED, Ledgers, history_of
+from tests.contracts.sources.scraped import answer_with, run_agent
+from tests.contracts.sources.servers import now_s, until
+from tests.contracts.sources.story import BEGINS_S, BLOCK_S, EVERY_S, Process, Story
+from verification.simulation.loop import simulate
+
+MANUAL = (Path(__file__).parents[3] / "docs/existing-metrics.md").read_text()
+METRICS, COST = re.findall(r"```toml\n(.*?)```", MANUAL, re.DOTALL)
+(GUNICORN,) = re.findall(r"```python\n(.*?)```", MANUAL, re.DOTALL)
+STORY = Story((Process("any"),), BLOCKS)
+THROUGHOUT = BEGINS_S, STORY.until_s
+
+
+def start(process):
+    return {"process_start_time_seconds": T + process.from_s}
+
+
+def series(process):
+    """A failed request takes 100 ms, and any other 10."""
+    asked, failed = process.counters(now_s()).values()
+    return {
+        'http_request_duration_seconds_count{route="/search"}': asked,
+        'http_request_duration_seconds_sum{route="/search"}': asked / 100 + failed * 0.09,
+        'http_requests_total{code="200"}': asked - failed,
+        'http_requests_total{code="500"}': failed,
+        "process_resident_memory_bytes": 1e8,
+    }
+
+
+def text(samples):
+    return "".join(f"{name} {value}\n" for name, value in samples.items())
+
+
+def page_of(*lives, says=start):
+    """Of the one that lives just now."""
+
+    def page():
+        for each in (each for each in lives if each.lives(now_s())):
+            return text(series(each) | says(each))
+        raise RefusedError("it cannot be reached")
+
+    return page
+
+
+def app(from_s=-1000.25, to_s=float("inf"), **settings):
+    return Process("app", from_s, to_s, arms=ARMS, **settings)
+
+
+@pytest.fixture
+def judge(monkeypatch, tmp_path):
+    """Takes pages by their host, and gives the results. By default one agent scrapes them all throughout."""
+
+    def run(pages, agents=None, metrics=METRICS, primary="latency_ms", beside=lambda: asyncio.sleep(0)):
+        async def fetch(_session, url, *_):
+            await asyncio.sleep(0.002)
+            return Answer(pages[urlsplit(url).hostname]().encode(), "text/plain", None)
+
+        async def main():
+            servers, running = Ledgers(STORY, monkeypatch, tmp_path, history_of(metrics, primary)), []
+            for name, span, hosts in agents or [("agent", THROUGHOUT, pages)]:
+                urls = tuple(f"http://{host}:80/metrics" for host in hosts)
+                running.append(run_agent(servers, span, Scraping(urls, (), (), EVERY_S * S), name=name))
+            await asyncio.gather(beside(), *running)
+            return await servers.verdict()
+
+        answer_with(fetch, monkeypatch)
+        return simulate(main())
+
+    return run
+
+
+def assert_ships(found):
+    assert found.headline.startswith("Ship it."), (found.headline, found.reasons)
+
+
+def assert_withheld_for_deaths(found):
+    assert found.verdict == "withheld" and "8 under treatment, 0 under control" in " ".join(found.reasons)
+
+
+IDENTITIES = {
+    "a start time": start,
+    "HAProxy": lambda each: {"haproxy_process_start_time_seconds": round(T + each.from_s)},
+    "Envoy": lambda each: {"envoy_server_uptime{}": int(now_s() - each.from_s) // 5 * 5},
+    "RabbitMQ": lambda each: {"rabbitmq_erlang_uptime_seconds": int(now_s() - each.from_s)},
+    "ClickHouse": lambda each: {"ClickHouseAsyncMetrics_Uptime": now_s() - each.from_s},
+}
+any_identity = pytest.mark.parametrize("says", IDENTITIES.values(), ids=IDENTITIES)
+
+
+@any_identity
+def test_the_recipe_ships(judge, says):
+    assert_ships(judge({"app": page_of(app(), says=says)}))
+
+
+@any_identity
+def test_each_identity_shows_a_restart_between_two_scrapes(judge, says):
+    """The page has only a gauge, so no counter falls."""
+    starts_s = [-1000.25, *(block * BLOCK_S + 13 for block in TREATED)]
+
+    def page():
+        life = app(max(each for each in starts_s if each <= now_s()))
+        return text({"process_resident_memory_bytes": 1e8} | says(life))
+
+    assert_withheld_for_deaths(judge({"app": page_of(app()), "restarting": page}))
+
+
+def test_a_page_that_says_nothing_does_not_ship(judge):
+    found = judge({"app": page_of(app(), says=lambda _: {})})
+    assert found.verdict not in ("better", "no_difference"), found.headline
+
+
+def test_a_federated_page_ships(judge):
+    def page():
+        samples, labels = series(app()) | start(app()) | {"up": 1}, 'instance="a",job="fares"'
+        heads = (
+            name.replace("}", f",{labels}}}") if "{" in name else f"{name}{{{labels}}}" for name in samples
+        )
+        at_ms = int((T + now_s()) * 1000)
+        return text({head: f"{value} {at_ms}" for head, value in zip(heads, samples.values(), strict=True)})
+
+    assert_ships(judge({"prometheus": page}))
+
+
+@pytest.mark.parametrize("name", ["kube_deployment_status_replicas", "container_spec_cpu_shares"])
+def test_a_cost_ships_though_kube_state_metrics_and_cadvisor_have_no_start_time(judge, name):
+    def page():
+        return text({f'{name}{{deployment="fares",id="/a"}}': 6 - 2 * ARMS[int(now_s() // BLOCK_S) % BLOCKS]})
+
+    metrics = COST.replace("kube_deployment_status_replicas", name)
+    assert_ships(judge({"app": page_of(app()), "state": page}, metrics=metrics, primary="cost"))
+
+
+def test_sidecars_that_are_scaled_in_under_treatment_ship(judge):
+    pages, agents = {"app": page_of(app())}, [("steady", THROUGHOUT, ["app"])]
+    for block in TREATED:
+        from_s, to_s = block * BLOCK_S - 298, block * BLOCK_S + 25
+        pages[host := f"127.0.0.{block + 2}"] = page_of(app(from_s, to_s, pace=0))
+        agents.append((host, (from_s - 1, to_s + 1), [host]))
+    found = judge(pages, agents, METRICS.replace('gauge = "sum"', 'gauge = "mean"'))
+    assert_ships(found)
+    assert "death" not in found.headline
+
+
+@pytest.mark.parametrize("agent_stops_s", [-2, 2], ids=["the agent first", "the app first"])
+def test_a_host_that_reboots_ships_though_its_loopback_is_then_another_source(judge, agent_stops_s):
+    down_s = TREATED[0] * BLOCK_S + 100
+    pages = {"127.0.0.2": page_of(app(to_s=down_s)), "127.0.0.3": page_of(app(down_s + 60))}
+    agents = [("host", (BEGINS_S, down_s + agent_stops_s), ["127.0.0.2"])]
+    agents += [("host", (down_s + 58, STORY.until_s), ["127.0.0.3"]), ("other", THROUGHOUT, ["app"])]
+    found = judge(pages | {"app": page_of(app())}, agents)
+    assert_ships(found)
+    assert "death" not in found.headline
+
+
+ENDINGS = {"recycled": 0, "failed": 255, "timed out": 0, "killed": None}
+"""Each with the status that the worker exits with."""
+
+
+@pytest.mark.parametrize("how", ENDINGS)
+def test_a_worker_s_crash_behind_a_shared_page_is_a_death_and_a_recycled_worker_ships(
+    judge, monkeypatch, tmp_path, how
+):
+    """The stock client's files, and the recipe's hooks in the order in which Gunicorn calls them."""
+    monkeypatch.setenv("PROMETHEUS_MULTIPROC_DIR", str(tmp_path))
+    monkeypatch.setattr(prometheus_client.values, "ValueClass", MultiProcessValue(lambda: "supervisor"))
+    MultiProcessCollector(registry := prometheus_client.CollectorRegistry())
+    exec(GUNICORN, hooks := {})
+    hooks["on_starting"](None)
+
+    async def supervise():
+        for block in TREATED:
+            hooks["pre_fork"](None, worker := SimpleNamespace(aborted=False))
+            await until(block * BLOCK_S + 150)
+            if how == "timed out":
+                hooks["worker_abort"](worker)
+            if how != "killed":
+                try:
+                    sys.exit(ENDINGS[how])
+                except SystemExit:
+                    hooks["worker_exit"](None, worker)
+            hooks["child_exit"](None, worker)
+
+    def page():
+        return text(series(app())) + prometheus_client.generate_latest(registry).decode()
+
+    found = judge({"app": page, "other": page_of(app())}, beside=supervise)
+    assert_ships(found) if how == "recycled" else assert_withheld_for_deaths(found)
