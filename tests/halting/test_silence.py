@@ -69,6 +69,30 @@ def test_a_cluster_that_is_drained_in_its_trial_holds_up_no_verdict(suffering):
     assert drained_in_its_trial(incident(1800, 1845, 0.5), suffering, 25_000).history.suspicion() is None
 
 
+def without_a_region(others_take_it, is_drained=lambda at, _: at >= 1800):
+    """The region is the first six of ten clusters, with three of the five that run treatment."""
+
+    def requests(at, age_s, row):
+        return 100 if not is_drained(at, age_s) else 0 if row < 6 else 100 + 150 * others_take_it
+
+    return live(PLAIN, steady, 5400, requests, clusters=10)
+
+
+def test_traffic_that_is_moved_away_suspends_only_the_clusters_that_it_left():
+    run = without_a_region(others_take_it=True)
+    assert {name for one in run.history.suspensions for name in one.clusters or "*"} == {"c00", "c02", "c04"}
+    assert not run.trip
+
+
+def test_traffic_that_turns_up_nowhere_suspends_every_cluster():
+    first = without_a_region(others_take_it=False).history.suspensions[0]
+    assert not first.clusters
+
+
+def test_a_treatment_that_makes_a_balancer_drain_its_clusters_is_halted():
+    assert without_a_region(True, lambda at, age_s: at >= 1800 and age_s is not None).trip
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="their requests are spread over two minutes")
 def test_nodes_that_start_seconds_before_the_experiment_do_not_make_a_trickle_usual():
     before = Before(1, signals_of(experiment(metrics={"x": PLAIN}, primary="x")), 6005 * S, 6007 * S)

@@ -32,12 +32,12 @@ async def test_a_hang_that_creeps_up_is_suspended_as_soon_through_takeovers():
     assert steady_s and moved_s == pytest.approx(steady_s, abs=BIN_S)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scores of a harm are not stored")
-async def test_a_takeover_in_the_first_seconds_of_a_harm_does_not_delay_its_suspension():
+@pytest.mark.parametrize("moves_s", [610, 615, 620, 625])
+async def test_a_takeover_in_the_first_seconds_of_a_harm_does_not_delay_its_suspension(moves_s):
     def harms(at, treated):
         return 80.5 if treated and at >= 600 else 20.5
 
-    assert await first_suspended_s(harms, [625], 700) == await first_suspended_s(harms, (), 700)
+    assert await first_suspended_s(harms, [moves_s], 700) == await first_suspended_s(harms, (), 700)
 
 
 def after_a_day():

@@ -133,8 +133,8 @@ class HarmWatch:
                     await self._decide(name, watched.suspender, readings, others, now_us)
             served[name] = self._as_served(self._core.catalog.history(name))
         if core.can_store:
-            young = ((name, one) for name, one in self._watched.items() if one.may_die_young(now_us))
-            await asyncio.gather(*(one.store_scores(self._usual, name, now_us) for name, one in young))
+            due = ((name, one) for name, one in self._watched.items() if one.must_store_scores(now_us))
+            await asyncio.gather(*(one.store_scores(self._usual, name, now_us) for name, one in due))
 
     async def _keep_restarts(self, now_us: int) -> None:
         if abs(now_us - self._looked_us) <= _STALE_US:
@@ -252,7 +252,7 @@ class HarmWatch:
         async with _contained(name):
             with _noting_failure(watched, "seals", now_us):
                 news = await watched.read(self._reader, self._usual, self._core.catalog.history(name), now_us)
-                if not watched.may_die_young(now_us):
+                if not watched.keeps_scores_stored(now_us):
                     await watched.store_if_due(self._usual, name, now_us)
                 if news and (trip := await asyncio.to_thread(watched.recent.trip, now_us)):
                     self._halt(name, trip, now_us)

@@ -49,6 +49,8 @@ class Watched:
     """It has what the last watch stored."""
     stored: tuple[int, tuple[int, ...]] = (0, ())
     """When its usual levels were last stored, and `Monitor.levels_known` then."""
+    stored_spells: tuple[int, int] = (0, 0)
+    """`Suspender.spells_under_treatment` when its scores were last stored."""
     grave_levels_us: int = 0
     """When they were last renewed."""
     turn_us: int = 0
@@ -62,6 +64,15 @@ class Watched:
 
     def may_die_young(self, now_us: int) -> bool:
         return self.restarts.may_die_young(self.age_s(now_us))
+
+    def must_store_scores(self, now_us: int) -> bool:
+        """So that the next watch goes on from them: whenever a harm has come further, and at every look
+        while watches die young."""
+        before, self.stored_spells = self.stored_spells, self.suspender.spells_under_treatment
+        return self.may_die_young(now_us) or self.stored_spells > before
+
+    def keeps_scores_stored(self, now_us: int) -> bool:
+        return self.may_die_young(now_us) or any(self.stored_spells)
 
     async def read(self, reader: Reader, usual: UsualLevels, history: History, now_us: int) -> bool:
         """Return whether there were new seals."""

@@ -201,6 +201,12 @@ class Monitor:
         total, divisor = self._recent[:, rows & (self._quiet_s[:, column] <= SETTLED_S), column].sum(axis=1)
         return bool(self.bars.sign[column] * (total - self.bars.limit[column] * divisor) > 0)
 
+    def has_moved(self, column: int) -> bool:
+        """Most of the traffic that clusters lack has turned up in the others, so it does not hang."""
+        gains = np.nan_to_num(self._level[:, column] - self.bars.usual[:, column])
+        lacking = self.suffering[:, column]
+        return bool(self.bars.traffic[column] and gains[~lacking].sum() > -gains[lacking].sum() / 2)
+
     def share_as_bad(self, reading: Floats, cell: Cell) -> float:
         """At least this share of the time in a reading was as bad as now. NaN if it is empty."""
         return float(
@@ -280,6 +286,7 @@ class Monitor:
         """From `scores`, with NaN for a cell that is new."""
         known = ~np.isnan(scores[0])
         self.bad[known], self._score_s[known], self.began_s[known], self.last_bad_s[known] = scores[:, known]
+        self.found_bad &= ~(scores[1] > 0)  # The last watch saw when those spells began.
 
     def assume_bad(self, row: int, column: int, began_s: float, eased_s: float = 0) -> None:
         self.bad[row, column], self._score_s[row, column] = True, self._full_s[row, column] - eased_s

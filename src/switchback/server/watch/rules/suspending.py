@@ -89,6 +89,13 @@ class Suspender:
         """After an edit that `follow` could not."""
         self.monitor.take_over(old.monitor, Cells(old._experiment, self._experiment))
 
+    @property
+    def spells_under_treatment(self) -> tuple[int, int]:
+        """How many treated cells are bad, and how many are at least well on the way."""
+        monitor, treated = self.monitor, self.exposure.treated
+        on_the_way = monitor.bad | (monitor.suffering & ~monitor.bars.traffic)
+        return int(monitor.bad[treated].sum()), int(on_the_way[treated].sum())
+
     def carry_on(self, scores: Floats, at_us: int) -> None:
         """From another watch's `Monitor.scores` at that time."""
         self.monitor.restore_scores(scores)
@@ -414,6 +421,8 @@ class Suspender:
             reach = float(traffic[suffering].sum() / max(traffic[treated].sum(), 1e-300))
             cell = int(np.where(bad[:, column] & suffering, traffic, -1).argmax()), column
             clusters = self._scope(suffering, suffering | (monitor.halfway[:, column] & treated), traffic)
+            if monitor.has_moved(column):  # A drained region says nothing against treatment elsewhere.
+                clusters = self.exposure.named(suffering)
             one = self._proposed(cell, clusters, float(traffic[suffering].sum()), now_us)
             if also := set(np.flatnonzero(suffering).tolist()) - {cell[0]}:
                 one = _with(one, second_witness=self._clusters[max(also, key=traffic.item)])
