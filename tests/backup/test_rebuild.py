@@ -50,7 +50,7 @@ def test_every_row_seal_and_change_outlasts_the_metadata(three_servers, cli, tmp
         shutil.rmtree(install.data("s3"), ignore_errors=True)
         assert json.loads(cli("rebuild", install.folder, CURRENT, "--json").stdout)["ended"] == []
         assert published.items() <= digests().items() and settings() == before
-        assert "30d" in cli("retention").stdout
+        assert "30d" in cli("retention").stdout and "was restored" not in cli("status").stdout
         block = Client().get("/v1/experiments/e")["block"]
         until(lambda: len({c for (c, b), s in seals("e").items() if b > block and s.counts.included}) == 2)
     stats = [node.stats() for node in nodes]

@@ -127,7 +127,8 @@ def of_lost_experiments(catalog: Catalog, reports: Sequence[SelfReport]) -> Iter
                 texts[each.experiment].append(f"{each.node} of {reach.cluster} has not confirmed control.")
     for name in sorted(texts):
         yield _concern(name, "is not in the restored backup", texts[name])
-    if now.low_us < (at_us := catalog.restoration.at_us) + LEASE_RANGE_US[1]:
+    # A rebuild that lost nothing keeps the opening of the last restore, if there was one.
+    if (at_us := catalog.restoration.opening) > 0 and now.low_us < at_us + LEASE_RANGE_US[1]:
         yield Concern(
             "cache",
             f"A backup was restored at {format_instant(at_us // SECOND_US * SECOND_US)}. If an experiment "
