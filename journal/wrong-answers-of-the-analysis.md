@@ -35,7 +35,7 @@ At first it could join the model, where it took the place of late harm, and a le
 ## A sudden leak ended `undecided`
 
 Late harm was certain in most such runs, but it convicted only a treatment with a clear short-run effect, since a release late in the hold looks alike. A release stays
-when the hold ends, though, and a leak does not. So the drop at the flip back is now measured by itself, with the level free from the hold's last hours on.
+when the hold ends, though, and a leak does not. So we measured the drop at the flip back by itself, with the level free from the hold's last hours on.
 
 | `worse`, in 192 runs | Before | No condition | A drop of 2 standard errors | Of 3 |
 |---|---|---|---|---|
@@ -44,7 +44,8 @@ when the hold ends, though, and a leak does not. So the drop at the flip back is
 | No effect, on 16 recorded series | 0% | 1.0% | 0% | 0% |
 | No effect, but an incident of 30% that starts between hours 190 and 300, for six hours or more | 0.5% | 6.8% | 5.7% | 3.1% |
 
-We chose 2.5. On fresh seeds a sudden leak is `worse` in 32%, from 4%. That is still short of 0.7.0's 59.5%, and the last row is its price. The rest do not ship.
+We first chose 2.5, at which a sudden leak was `worse` in 32% of fresh seeds, from 4%. Commit 117799f7 has that code. We then took it out again.
+An `undecided` leak does not ship, so it is a late answer. The last row is a wrong one, and it halts a harmless run. An incident may stop `better`, but it must not convict.
 
 ## A short run ships rare huge stalls
 

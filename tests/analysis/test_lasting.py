@@ -170,15 +170,11 @@ def test_an_incident_that_lasts_as_long_as_the_first_hold_gets_no_verdict():
     assert analyze(adding(table, lambda arms, share: -20 * (hours > 8))).verdict == "undecided"
 
 
-@pytest.mark.parametrize(("ends_at_the_flip", "verdict"), [(False, "undecided"), (True, "worse")])
-def test_a_step_late_in_one_hold_convicts_a_treatment_that_does_nothing_else_only_if_the_flip_ends_it(
-    ends_at_the_flip, verdict
-):
+def test_a_step_late_in_one_hold_convicts_no_treatment_that_does_nothing_else():
     table = World(effect=0).table(newest())
-    late = hours_on(table.schedule.arms, 3)[0].repeat(12) > 39
-    step = late if ends_at_the_flip else np.maximum.accumulate(late)
-    found = analyze(adding(table, lambda arms, share: 12 * step))
-    assert found.verdict == verdict and (found.high > 12 or not ends_at_the_flip)
+    hours = hours_on(table.schedule.arms, 3)[0].repeat(12)
+    found = analyze(adding(table, lambda arms, share: 12 * (hours > 39)))
+    assert found.verdict == "undecided" and found.high > 12
 
 
 def test_halves_find_a_gain_that_warms_up_amid_noise_that_the_fleet_shares():

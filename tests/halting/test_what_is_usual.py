@@ -133,3 +133,16 @@ def test_nodes_that_are_a_minute_old_show_what_traffic_is_usual(second, age_s):
         before.add(0, at_s // 60, {"x": (100, 550.0)})
     requests, seconds, _ = before.typical()[:, 0, 1]
     assert 90 <= requests / seconds <= 100
+
+
+@pytest.mark.parametrize(
+    ("peers", "own", "is_harm"), [(-100, -99, False), (100, 101, False), (100, 5000, True)]
+)
+def test_a_cluster_that_began_on_treatment_is_judged_by_its_peers_only_if_their_level_is_positive(
+    peers, own, is_harm
+):
+    def mean(_, __, row):
+        return peers if row else own
+
+    run = live(PLAIN, mean, 300, lambda at, _, row: 100 if row else 20 * (at >= 100), clusters=2)
+    assert any(one.trip.lacks != "usual" for one in run.history.suspensions) == is_harm

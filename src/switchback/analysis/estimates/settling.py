@@ -40,8 +40,6 @@ CERTAIN = 4
 """Late harm rests on one hold, in which a release or an incident would look the same. So the effect without
 it stays an answer, up to this many standard errors. It always does until the flip back has shown whether the
 harm goes with treatment, and if nothing else shows that treatment acts."""
-CLEAR_DROP = 2.5
-"""In standard errors. A drop so clear at the flip back shows that, since a release would have stayed."""
 LOAD_ERROR, LOAD_SHIFT = 0.02, 0.01
 """Treatment moves the fleet's traffic if that is clear at this error, and by more than this share."""
 HARMONICS = 3
@@ -163,13 +161,10 @@ class Settling:
         if late := fit.sum_of_slopes(model, clear, flips) if clear else None:
             # It may rest on two jumps: where it begins, and the flip back.
             late = late.at_least(release_size(values, [terms[_ARM], *nuisances], self._day) / math.sqrt(2))
-        if late and not self._declared:
-            series = values, [terms[each] for each in on_time], nuisances
-            is_certain = abs(late.z) >= CERTAIN and self._may_convict
-            if is_certain and (self._acts or worse * self._drop(*series) > CLEAR_DROP):
-                leaning = [self._at_the_flip_back(*series)]
-            else:
-                leaning = [fit.sum_of_slopes(model, [_ARM], flips), None if self._acts else steady]
+        if late and not self._declared and not (abs(late.z) >= CERTAIN and self._acts and self._may_convict):
+            leaning = [fit.sum_of_slopes(model, [_ARM], flips), None if self._acts else steady]
+        elif late and not self._declared:
+            leaning = [self._at_the_flip_back(values, [terms[each] for each in on_time], nuisances)]
         known = [terms[each] for each in sorted({_SHORT, _SLOWEST, *on_time})]
         with_neighbours = []
         if theirs is not None and whole:
@@ -197,22 +192,11 @@ class Settling:
         self, values: Floats, on_time: list[Floats], nuisances: list[Floats]
     ) -> Estimate | None:
         """The effect as the longest stay ends. An incident that was over by then fits a late shape too."""
-        last = self._last_hours
+        fleet = self._fleet
+        last = fleet.by_stay(lambda stay: stay > fleet.longest_stay - max(self._horizon / 3, 1))
         terms = [*on_time, *self._steps[:-1], *(each - last for each in self._steps[-1:]), last]
         every = range(len(terms))
         return SeriesFit(values, terms, nuisances, every).sum_of_slopes(every, [_ARM, every[-1]])
-
-    def _drop(self, values: Floats, on_time: list[Floats], nuisances: list[Floats]) -> float:
-        """That effect's `z` from the flip back alone: the level is free from those last hours on."""
-        since = 1.0 * np.maximum.accumulate(self._last_hours != 0)
-        found = self._at_the_flip_back(values, on_time, [*nuisances, since])
-        return found.at_least(release_size(values, [on_time[0], *nuisances], self._day)).z if found else 0.0
-
-    @cached_property
-    def _last_hours(self) -> Floats:
-        """Of the longest stay."""
-        fleet = self._fleet
-        return fleet.by_stay(lambda stay: stay > fleet.longest_stay - max(self._horizon / 3, 1))
 
     def _signal(self, lates: range) -> set[int]:
         """A shape that was left in the residuals would pass for slow noise, and so hide itself."""

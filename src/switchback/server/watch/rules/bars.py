@@ -358,6 +358,7 @@ class Bars:
             return usual, bar
         known = (column[~np.isnan(column)] for column in np.where(self.only_treated, np.nan, usual).T)
         peers = np.array([np.median(levels) if levels.size else np.nan for levels in known])
+        peers[peers < 0] = np.nan  # Nothing is ten times as bad as a negative level.
         by_peers = self._times_as_bad(peers, GRAVE_FACTOR)
         stricter = ~(self.sign * (bar - by_peers) <= 0) & ~np.isnan(by_peers)
         self._by_peers = stricter & self.only_treated & ~self.presence & np.isnan(self.limit)
