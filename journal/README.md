@@ -228,6 +228,18 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Making the suite steady](steady-tests.md)
 - [The outside check of release 0.6.0](promise-check.md)
 
+### One rule for each way in
+
+- [One function decides a verdict](one-function-decides.md)
+- [The analysis's known wrong answers](wrong-answers-of-the-analysis.md)
+- [One contract for every client](clients-contract.md)
+- [One contract for every target](targets-contract.md)
+- [Count only sources that say who they are](sources-say-who-they-are.md)
+- [A central store goes through the meter of any source](central-through-the-meter.md)
+- [Apps apply the setting, and series measure them](apps-that-series-measure.md)
+- [A pause is a stop that can be lifted](pauses.md)
+- [Opening `rebuild`, `give-up` and `homes`](copies-of-the-metadata.md)
+
 ### The merge of 0.8.0
 
 - [Merging the parked features with the fixes](merge.md)

@@ -51,7 +51,7 @@ This is the redesign with [the fixes that followed](wrong-answers-of-the-analysi
 | 300 with no effect | A verdict at any look | 2.7% | 2.3% |
 | 700 misleading | Wrong at any look | 5.6% | 5.1% |
 | Of those, a week with rare stalls | Wrong | 24% | 23% |
-| Of those, a sudden leak; a steady one | `worse` | 4%; 1% | 32%; 5% |
+| Of those, a sudden leak; a steady one | `worse` | 4%; 1% | 4%; 1% |
 
 The share withheld is the same in every one of the 38 worlds. The worst is 76%, where each cluster idles at random and nobody counts requests.
 These worlds are tables, so they do not pass the checks that read seals or a history. The recorded results cover those.

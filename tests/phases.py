@@ -77,7 +77,6 @@ FILES = (
     "tests/storage/test_segment_contract.py",
     "tests/test_get_tool.py",
     "tests/test_getting_started.py",
-    "tests/test_readme.py",
     "tests/test_start_up.py",
 )
 """Their cases start processes or servers without a fixture."""

@@ -93,7 +93,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The guard would have misread the log of etcd 3.7](etcd-37-entries-misread.md)
 - [An orderly exit dropped requests that were served](exit-drops-served-requests.md)
 - [Three kinds of exit leave treatment on](exit-takes-away-what-on-flip-needs.md)
-- [Servers with an expired certificate sealed without the nodes that it kept out (open)](expired-certificate-names-nodes-missing.md)
+- [Servers with an expired certificate sealed without the nodes that it kept out](expired-certificate-names-nodes-missing.md)
 - [After a restore, an export into a used folder moved expired rows aside](export-after-restore-moves-expired-rows.md)
 - [`export` replaced the only copy of expired rows with an empty file](export-destroys-earlier-rows.md)
 - [`export` failed for long names](export-fails-on-long-names.md)
@@ -130,6 +130,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A gauge made an unmeasured cluster pass for measured](gauge-vouches-for-a-cluster.md)
 - [analyze read a German sheet a thousand times too large](german-sheet-misread.md)
 - [A good backup was replaced by a bad one](good-backup-replaced.md)
+- [A Granian worker that never stopped](granian-lost-sigterm.md)
 - [Accepted experiments made grants that every node rejected](grants-that-no-node-accepts.md)
 - [Three servers that grew to five had no quorum after a stop of all](grown-install-never-restarts.md)
 - [A guardrail cleared without the values that could harm it](guardrail-cleared-without-its-values.md)
@@ -229,7 +230,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The mean of an exporter's gauge was its sum](mean-of-a-gauge-was-a-sum.md)
 - [A term of a sum that no process has read as 0](missing-term-of-a-sum-reads-zero.md)
 - [`total_errors` was counted as `errors`](namesake-counted-for-an-idle-metric.md)
-- [Another experiment's block edge drops a client's death (open)](neighbour-drops-a-client-s-death.md)
+- [A client's death was dropped, or moved to a later block](neighbour-drops-a-client-s-death.md)
 - [Another experiment's effect gave verdicts](neighbour-made-verdicts.md)
 - [A neighbour's exit undid a machine's setting under included requests](neighbour-s-exit-undoes-a-machine-s-setting.md)
 - [A new lowest bucket edge was taken for a fall](new-bucket-edge-taken-for-a-fall.md)
@@ -246,7 +247,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An agent's old folder undid a value that had been shipped](old-folder-beat-the-ledger.md)
 - [An old folder outranked a successor that followed within a second](old-folder-outranks-a-word-within-a-second.md)
 - [An old `--read` value was taken for a finished change](old-reading-taken-for-a-finished-change.md)
-- [An old server's write drops a halt's verdict (open)](old-server-drops-a-halt-s-verdict.md)
+- [A retry of a forgotten call counted twice](old-retry-is-excluded.md)
+- [An old server's write drops a halt's verdict](old-server-drops-a-halt-s-verdict.md)
 - [Three servers started from older copies of all their data folders](older-folders-of-every-server.md)
 - [An older copy of the metadata was served as current](older-metadata-served.md)
 - [Older seals drowned requests that hung until a flip](older-seals-drowned-hung-requests.md)
@@ -260,7 +262,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server with one bad link took a healthy server's vote away](one-launcher-unseats-a-healthy-member.md)
 - [One odd `unit` froze the agent](one-odd-unit-freezes-the-agent.md)
 - [One stray value, or many infinite ones, blinded the harm watch](one-value-blinded-the-watch.md)
-- [One of three zones can get most of etcd's seats (open)](one-zone-gets-most-seats.md)
+- [One of three zones can get most of etcd's seats](one-zone-gets-most-seats.md)
 - [Open faults of access, memory and sharing](open-faults-of-access-and-sharing.md)
 - [A worker that crashed after its parent had ended was no death](orphan-s-death-is-unseen.md)
 - [A corrected clock, or one point dated ahead, moved requests under the other arm](otlp-clock-moves-requests.md)
@@ -292,6 +294,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`up` could take a port from another install's starting server](probe-takes-a-starting-servers-port.md)
 - [A process at two ports counted twice if its page had no CPU time](process-at-two-ports-counted-twice.md)
 - [The promise check blamed a row in a guard window](promise-check-blamed-the-guard-window.md)
+- [The promise check saw values of another time in a scraped block](promise-check-read-a-torn-page.md)
 - [The OpenFeature provider answered from another node's request](provider-uses-another-nodes-request.md)
 - [Jobs that were queued in a thread pool at the main thread's end ran control](queued-jobs-lose-their-arm.md)
 - [A rare error was included where the successes beside it were washout](rare-delta-starts-late.md)
@@ -374,8 +377,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The simulator's operator marks live nodes, and seed 5250 misses its limit](simulated-operator-marks-live-nodes.md)
 - [Harm that outlasted six suspended hours got its treatment back](six-hours-gave-harm-its-treatment-back.md)
 - [Correcting one server's clock excluded healthy nodes' rows](slewed-server-excludes-the-fleet.md)
-- [Harm that heals slowly was never halted among ordinary incidents](slow-harm-among-incidents.md)
 - [Harm that creeps or heals slowly runs for hours](slow-harm.md)
+- [Harm that heals slowly was never halted among ordinary incidents](slow-harm-among-incidents.md)
 - [Over a slow link, rows from the washout were included](slow-link-misdates-rows.md)
 - [A cache's child that runs a slow `preexec_fn` counts as a death](slow-preexec-is-a-death.md)
 - [Requests that outlasted their block took their harm to the other arm](slow-requests-charged-to-control.md)
@@ -427,7 +430,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Two caches' drivers with no names counted as one](unnamed-drivers-count-as-one.md)
 - [An unreadable experiment's rows were acknowledged and discarded](unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](upgrade-changes-plans.md)
-- [Open: an upgrade from 0.5.0 gives OTLP sources other names](upgrade-from-0-5-renames-sources.md)
+- [An upgrade from 0.5.0 gives OTLP sources other names](upgrade-from-0-5-renames-sources.md)
 - [The upgrade from 0.3.0 locked stored experiments for good](upgrade-locks-stored-experiments.md)
 - [An upgraded agent counted a local target twice, and named it missing](upgraded-agent-counts-twice.md)
 - [An upgraded member shut out an old leader that had been out of reach](upgraded-member-shuts-out-the-old-leader.md)
@@ -445,6 +448,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`wait` overlooked packs that had been put back](wait-overlooks-packs-put-back.md)
 - [`wait` timed out on servers that were starved of CPU](wait-starves-on-busy-servers.md)
 - [What a ratio's upper series counted in the washout was included in the kept window](washout-leaks-into-ratio.md)
+- [A takeover, a drained region and a negative level in the harm watch](watch-and-moved-traffic.md)
 - [A watch that keeps restarting lifted no suspension, and found no harm](watch-keeps-restarting.md)
 - [A killed agent's watchdog fought the agent that stayed](watchdog-fights-the-next-agent.md)
 - [A watchdog's restore is taken for a rollback by hand, and the reverse](watchdog-restore-taken-for-a-rollback.md)
@@ -458,4 +462,3 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Workers never flipped again once their parent had run another program](workers-outlive-their-parent-s-exec.md)
 - [Two workers that started in one microsecond passed for one](workers-start-in-one-microsecond.md)
 - [Nodes that were a minute old hid the loss of half of traffic](young-nodes-hid-a-hang.md)
-- [A Granian worker that never stopped](granian-lost-sigterm.md)

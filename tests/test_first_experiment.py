@@ -6,8 +6,11 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from switchback.config import load_config
 
+pytestmark = pytest.mark.wall_clock
 BLOCKS = re.findall(
     r"```\w+\n(.*?)```", (Path(__file__).parents[1] / "docs/first-experiment.md").read_text(), re.DOTALL
 )
