@@ -63,3 +63,15 @@ workers and a reload counted 0, and each kill counted 1. Our first recipe missed
 
 Forked workers behind a Collector that share one id and their starts still pass for one process. That source says who it is, and is wrong. Telling them
 by their timers [named most of a healthy process's requests](same-bytes.md), and evenly staggered timers are the bytes of one.
+
+## Sound runs that are withheld
+
+We drew 40 sound runs of 16 blocks on virtual time, with the suite's scraped driver, a real ledger and the real analysis. Each had three processes with up to three
+outages of 2 to 12 s at random times. Half of the processes were redeployed, and half of the runs restarted their agent.
+
+| | Withheld |
+|---|---|
+| Before | 1 of 40, for deaths |
+| After | 0 of 40 |
+
+Those sources all said who they were. A run on a source that does not is now always withheld, until it is given its one setting.

@@ -42,6 +42,7 @@ class Page(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         self.send_response(200)
         self.end_headers()
+        self.wfile.write(b"process_start_time_seconds 1000.25\\n")
         self.wfile.write(b"# TYPE memory_bytes gauge\\nmemory_bytes %d\\n" % (100 + time.time() % 7))
     def log_message(self, *_):
         pass
