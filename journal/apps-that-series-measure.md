@@ -24,7 +24,19 @@ A doubt excludes the whole cluster for a scrape interval more. If each start and
 and from 2 s after it connects, or from its first failed call. One that serves without waiting until it is ready can thus put up to 2 s of
 its own requests under the wrong arm. Being told of that wait would be exact, but needs a new message in every client.
 
+## Numbers
+
+One run of each, with 20 blocks of 6 s and a scrape every 300 ms. Half the processes were Go behind a relay, and half were Python. They were deployed and scaled every few seconds.
+
+| Measured by | Processes in all | Effect, where the truth is -3 | Verdict | Excluded as unconfirmed |
+|---|---|---|---|---|
+| A central Prometheus | 16 | -2.978 (-3.001 to -2.955) | `better` | At most 180 of a block's 2,400 to 3,300 rows, and only in blocks that began with a flip |
+| An agent's scrapes | 23 | -3.018 (-3.056 to -2.979) | `better` | At most 220, in the same blocks |
+
+With two of three callbacks failing, treatment included no values, and the verdict was withheld.
+
 ## What stays
 
 - A vanished machine excludes its cluster until someone marks it, since it looks like one that is cut off and serving control.
 - A split cluster counts nothing, since doubts are fixed in its first shard.
+- A doubt excludes rows that apps stamp themselves too, if the same experiment has a series.

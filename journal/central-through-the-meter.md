@@ -17,6 +17,9 @@ as 4.44, and dips of two requests were named as 80 million lost. One live probe 
 With one stream, a span with no count is the whole cluster's loss. So each gets a count from its process's pace, and a death is sent
 as a death of a named process. A ratio of two jobs is now refused, as it is for two scraped sources. Spreading both sides over one time was not tried.
 
+It costs more. `python -m benchmarks.central --seconds 80`, with 100,000 series of histograms, took 36% of a core and 436 MB, where it took 21% and 388 MB.
+That is one run of each, on different days, at a load of 20 to 40. Every total of 9,969,055 requests was right. Counters were not measured again.
+
 ## Late, or gone
 
 The newest sample of any series used to move the watermark. Now each measured process holds it until there is evidence of its end.
@@ -43,3 +46,5 @@ has the same samples whether it was deployed over or evicted. Those stay vanishi
 - **A process's last sample ends what it vouches for.** Its end is known only a wait later, and meanwhile its successor's renamed numerator read as 0. It now vouches for no name once it has missed a scrape.
 - **Stopping the agent named only the time since its last reading.** It named all the time since its start, in every open block. The suite for all sources showed that on its first run.
 - **One missed sample of a series with no `up` is an absence.** That excluded the interval in which one replica took over from another. It takes two.
+- **A new histogram could join its process late.** In a new store it waits for its parts, while counters beside it were read, so its first two minutes were lost. Its process now waits with it.
+- **A sample is at or before its scrape's time.** The benchmark's pages date their own a few milliseconds later, and now and then exactly then. Those looked absent, and a block was named `uncertain`. A scrape now takes the samples of a quarter interval after it.

@@ -312,7 +312,7 @@ def test_a_gauge_s_sample_from_the_guard_window_fills_no_kept_tick():
 def test_one_query_serves_the_selectors_that_it_includes():
     wanted = rules(ERROR, gauge("pods", 'replicas{k8s_app="fares"}'))
     assert selectors_for(wanted, "cluster", "a", spellings(["k8s.app"])) == [
-        '{__name__=~"asked|asked[._]total|asked[._]up|'
+        '{__name__=~"asked|asked[._]total|asked[._]up|process[._]crashes[._]total|'
         'process[._]start[._]time[._]seconds|replicas[._]up|target[._]info|up",cluster="a"}',
         '{__name__=~"replicas",cluster="a","k8s.app"="fares"}',
         '{__name__=~"replicas",cluster="a",otel_metric_overflow="true"}',

@@ -92,18 +92,29 @@ def test_a_process_that_has_left_holds_no_block_up(read, stored, reports, shows)
 
 
 @anywhere
-@pytest.mark.parametrize("later_s", [20, -22, None], ids=["evicted", "deployed", "scaled in"])
+@pytest.mark.parametrize("later_s", [12, -22, None], ids=["evicted", "deployed", "scaled in"])
 def test_a_process_that_leaves_while_it_is_down_has_died_if_it_is_then_replaced(read, at_s, later_s):
-    at_s = min(at_s, 550)
     leaving = Process("p", to_s=at_s + 27, outages=((at_s, 9000),))
     story = fleet(leaving, *([Process("q", from_s=at_s + later_s)] if later_s else []))
-    assert deaths_in(story, read(story)["a"]) == [1] * (later_s == 20)
+    assert deaths_in(story, read(story)["a"]) == [1] * (later_s == 12)
 
 
 @pytest.mark.parametrize("is_replaced", [True, False])
 def test_a_washout_s_vanishing_counts_only_if_it_is_replaced(read, is_replaced):
     story = fleet(Process("p", to_s=330, ends="eviction"), *[Process("q", from_s=335)] * is_replaced)
     assert read(story)["a"].vanished == [1] * is_replaced
+
+
+@pytest.mark.parametrize("crashes", [0, 1])
+def test_a_worker_s_crash_that_its_supervisor_counts_is_a_death(read, stored, crashes):
+    def into(name, labels, at_s, arrives_s, value):
+        yield name, labels, at_s, arrives_s, value
+        if name == "asked_total":
+            yield "process_crashes_total", labels, at_s, arrives_s, 3 + crashes * (at_s > 450)
+
+    stored(into)
+    story = Story((Process("p"),))
+    assert deaths_in(story, read(story)["a"]) == [1] * crashes
 
 
 def test_a_process_that_is_listed_before_it_answers_has_not_died(read):

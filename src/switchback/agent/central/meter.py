@@ -224,12 +224,17 @@ class ClusterMeter:
         process.end(until_us, now)
 
     def _settled(self, to_us: int, now: Round, settled: Settled) -> Settled:
-        span, self.watermark_us = (self.watermark_us, to_us), to_us
+        """The watermark moves at least to that of `settled`, and at most to `to_us`."""
+        from_us = self.watermark_us
         for each in self._replacements.settle(to_us, now.stamps):
             if isinstance(each, Death):
                 now.deaths.append(each)
             else:
-                settled.vanished.append(msgspec.structs.replace(each, last_us=max(each.last_us, span[0])))
+                settled.vanished.append(msgspec.structs.replace(each, last_us=max(each.last_us, from_us)))
+        to_us = max(
+            settled.watermark_us, min([to_us, *self._replacements.awaited_from_us(to_us, now.stamps)])
+        )
+        span, self.watermark_us = (from_us, to_us), to_us
         settled.watermark_us, settled.deaths = to_us, now.deaths
         settled.parts = list(_joined(now.parts, now.stamps))
         settled.uncertain += naming.uncertain(now.losses, now.stamps, span[0])

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 import msgspec
 
 from switchback.agent.central.scraped_twice import TARGETS
-from switchback.agent.series.exposition import START
+from switchback.agent.series.exposition import CRASHES, START
 from switchback.agent.series.points import UP
 from switchback.agent.series.rules import OVERFLOW, Rules, Term
 from switchback.schedule.selectors import Matcher, plain_name
@@ -35,7 +35,7 @@ def selectors_for(rules: Rules, by: str, cluster: str, labels: Spellings) -> lis
     - All of a ratio's numerator that is within its denominator, to show whether the rest is a true zero.
     """
     overflow = frozenset([_equals(*OVERFLOW, labels)])
-    wanted = {(frozenset[str](), name) for name in (*TARGETS, START)}
+    wanted = {(frozenset[str](), name) for name in (*TARGETS, START, CRASHES)}
     for term in rules.terms:
         pers = [each.selector.matchers for each in rules.terms if each.rule == term.rule and each.is_per]
         kept = (m for m in term.selector.matchers if term.is_per or all(m in each for each in pers))

@@ -36,14 +36,20 @@ class Replacements:
         """The vanishing stands if it is replaced. The death does instead, if the replacement comes later."""
         self._waiting.append(_Change(job, at_us, False, vanishing, death))
 
+    def awaited_from_us(self, at_us: int, stamps: Stamps) -> list[int]:
+        """The ends in earlier blocks whose replacements may still come. Those blocks must stay open."""
+        blocks = stamps.blocks_at(at_us)
+        return [us for each in self._turnovers.values() for us in each.awaited_from_us(at_us, blocks)]
+
     def settle(self, to_us: int, stamps: Stamps) -> Iterator[Death | Vanishing]:
-        """A process and its replacement are in one block, so that block is still open."""
         due = sorted((each for each in self._waiting if each.at_us < to_us), key=attrgetter("at_us"))
         self._waiting = [each for each in self._waiting if each.at_us >= to_us]
         for change in due:
             job, at_us, arrives, *_ = change
             self._unreplaced += [] if arrives else [change]
-            paired_us = self._turnovers[job].pair(at_us, stamps.blocks_at(at_us), arrives=arrives)
+            paired_us = self._turnovers[job].pair(
+                at_us, stamps.blocks_at(at_us), arrives=arrives, block_us=stamps.shortest_block_us
+            )
             ended = job, paired_us if arrives else at_us
             if paired_us and (gone := next((each for each in self._unreplaced if each[:2] == ended), None)):
                 self._unreplaced.remove(gone)

@@ -18,7 +18,7 @@ import msgspec
 from switchback.agent.central.replicas import Copies, Replicas
 from switchback.agent.central.scraped_twice import NO_TARGETS, TARGETS, Alike, scraped_twice
 from switchback.agent.central.stored import NativeSample, Stored
-from switchback.agent.series.exposition import START, counts_by_bucket
+from switchback.agent.series.exposition import CRASHES, START, counts_by_bucket
 from switchback.agent.series.points import Bucket, Point, Series
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.servers import UP_NAME
@@ -39,7 +39,7 @@ class Kind(IntEnum):
     """Or a histogram."""
     GAUGE = 1
     SIGN = 2
-    """Of a process's life: its `up`, its start time, or the `NAME_up` of a server behind it."""
+    """Of a process's life: its `up`, its start time, its workers' crashes, or a server's `NAME_up`."""
 
 
 class Key(NamedTuple):
@@ -185,7 +185,7 @@ def _readable() -> Iterator[None]:
 
 @lru_cache(4096)
 def _is_sign(name: str) -> bool:
-    return name == START or bool(UP_NAME.fullmatch(name))
+    return name in (START, CRASHES) or bool(UP_NAME.fullmatch(name))
 
 
 def _metrics_of(own: Series, family: Series, rules: Rules) -> set[str]:

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from switchback.agent.central.samples import Key, Kind, Timeline
-from switchback.agent.series.exposition import START, time_us_of
+from switchback.agent.series.exposition import CRASHES, START, time_us_of
 from switchback.agent.series.points import UP, Page, Point, Series
 from switchback.node.stamper import FOREVER_US
 from switchback.spans import Span
@@ -132,6 +132,8 @@ def page_of(points: dict[Key, Point]) -> Page:
             page.levels.append((series, point))
         elif series.name == START:
             page.started_us = max(page.started_us, time_us_of(point.total))
+        elif series.name == CRASHES:
+            page.crashes[series] = point.total
         elif series.name != UP.name and point.total in (0, 1):
             page.ups[series] = bool(point.total)
     page.is_anonymous = not page.started_us

@@ -112,10 +112,13 @@ class Stamps:
     def spreads(self) -> bool:
         return any(rule.spread_us for grant in self._grants for run in grant.runs for rule in run.rules)
 
+    @property
+    def shortest_block_us(self) -> int:
+        return min((grant.block_us for grant in self._grants), default=FOREVER_US)
+
     def edges_in(self, span: Span) -> Iterator[int]:
         """Of blocks, and of their kept windows. Some may come twice."""
-        step_us = min((grant.block_us for grant in self._grants), default=FOREVER_US)
-        times_us = *range(*span, step_us), span[1]
+        times_us = *range(*span, self.shortest_block_us), span[1]
         for grant, block, run in (each for at_us in times_us for each in self._running(at_us)):
             start_us = grant.start_us + block * grant.block_us
             offsets_us = 0, run.washout_us, grant.block_us - guard_us_of(grant.block_us), grant.block_us
