@@ -95,7 +95,7 @@ A model reader that had written none of the code read every change to an existin
 |---|---|---|
 | promise_check/checks.py, `vouching` | A guard window's row may stay washout if the cache left its arm inside that window. | [The old check was wrong.](bugs/promise-check-blamed-the-guard-window.md) The ledger's rule is older than this change, and the analysis takes such rows together with excluded ones. On 20,000 made-up records the old check found 2,139. The new one drops 202, all washout in a guard window, whose cache left its arm no earlier than the clocks' error before it. CI's record is lost, so its cause is inferred. |
 | promise_check/doctor.py | The falsified cell of the grid is sealed on the other arm. | As strict. The old letter could be the truth. |
-| halting/test_harm_in_an_outage | The set-up waits for the harm watch. | The same asserts and limits. With no watch, no suspension can be stored. That treatment is then withheld is tested only in the simulator, by test_sight. |
+| halting/test_harm_in_an_outage | The set-up waits for the harm watch. | The same asserts and limits. It has [since been put back](#the-eight-that-070-had-eased). |
 | agent/series/test_what_users_see, scaling | The scaler learns the schedule sooner. | The same asserts, blocks and seed |
 | node/test_native | A payload past the limit must be refused. | The old test was wrong for that one input. The rest is as strict. |
 | deploy/test_turn | Every order of starts has the operator's word where most disks are empty. | It had demanded [the fault](bugs/emptied-majority-rejoins-in-silence.md). In every state, the word only lets more members start, so safety is checked as strictly. |
@@ -119,3 +119,19 @@ These expected failures are gone.
 | A child whose `on_flip` waits for its parent's loop | **Not fixed.** The test now asserts that the child stays on treatment and that `close` says so. [The old demand was unsafe](bugs/children-forked-on-treatment.md), and the manual has the limit. |
 
 All 87 tests with an expected failure are strict and have `raises`. The known issues name each, by itself or by its file or folder, and every test that they name is one of them.
+
+## The eight that 0.7.0 had eased
+
+A model reviewer read every line that was removed from the tests and checkers from 4a91c99c to 0e5e88ec. It found no changed seed, and these eight with no replacement as strict.
+
+| Test | It had become | Now |
+|---|---|---|
+| agent/test_deployments; deploy/test_s3 | `auto_halt = false`, lest the watch or a verdict on noise stop the run | **Put back.** The five cases passed twice each with the halt on. They still begin once all nodes have joined, since a block that seals sooner knows nothing of them. |
+| halting/test_harm_in_an_outage | The set-up waited for the harm watch before etcd went. | **Put back**, with the old 45 s. A new case also kills every reader, so that no watch can be there. The node then withdraws by itself after about 30 s, and its suspension is stored later. One case still waits, to try the watch. We first expected the owners' `expired` after 45 s, but the node is sooner. |
+| analysis/test_unseen_harm, a hang beside lulls as long | Its input gained hung requests or a death. | The old input is back. It has a sound run's data and ships, and [its first line must say so](wrong-answers-of-the-analysis.md#tests-that-had-been-eased). |
+| The promise check's `unheard` | A node that closes ended with its last flush. | Read by a model that had not written it. It was too wide for a flush that gave up, since that node still has rows to send. Only one that succeeded now ends a node. |
+| The promise check's `fates` | Rows that returned after the end were excused without bound. | At most 20 ms of a node's rows are. Workers stop a second before the end, and look at the time every 5 ms. |
+| node/test_on_flip_endings, a parent's loop; agent/test_clients, a death in an earlier block | Both passed by asserting the fault. | The first stays: [the old demand was unsafe](bugs/children-forked-on-treatment.md). The second [is fixed](bugs/neighbour-drops-a-client-s-death.md), and ledger/test_deaths demands the death in each open block that holds it. |
+| analysis/test_checks, a large loss; server/test_long_stops, two tests | `withheld` for `worse`, and an operator's `clock --accept` | **Not put back.** Both err safely, and [here is why](wrong-answers-of-the-analysis.md#tests-that-had-been-eased). |
+| reports/test_expired; agent/test_blindness; the promise check's expiry | Instant checks waited up to 120 s and 90 s, or 20 s for a seal. | The first two have 5 s, which is the longest between two looks of the retention. The third keeps the 20 s that are promised for a seal. |
+| The whole suite | 18 workers for 28, and no garbage collection in two tests | **Not put back**, and not run at 28 since. Without a collection, a test's own process does not stall a block that it serves. |

@@ -76,7 +76,7 @@ def test_an_app_that_asks_applies_it_and_a_metric_that_it_lacks_is_urgent(rig, a
     with app(asks, x=1, errors=0):
         rig.create(block="1s", clusters=("a",), arms=POOLS, metrics=("x", "error"))
         found = until(lambda: (found := rig.json("results", "e"))["pairs"] and found)
-        said = until(lambda: "The nodes there record" in (text := urgent(rig)) and text)
+        said = until(lambda: "The nodes there record" in (text := urgent(rig)) and text, 5)
     assert "The metric error of e reads nothing in a. Did you mean `errors`?" in said
     assert "The nodes there record errors, x." in said
     assert (

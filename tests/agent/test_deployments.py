@@ -69,8 +69,7 @@ def begin(rig, *names):
         return {each["node"] for each in nodes} >= {*names} and any(each["role"] == "app" for each in nodes)
 
     until(have_joined)
-    # The app's account is bad while a flip lags. Seals exclude that, but the harm watch would suspend it.
-    rig.create(block="3s", clusters=("a",), more="auto_halt = false")
+    rig.create(block="3s", clusters=("a",))
 
 
 def move_slot(slot, source, target, others):

@@ -101,7 +101,7 @@ def test_nothing_is_lost_with_a_server_killed_and_the_store_paused_then_restarte
             fleet.stop()
 
     with open_fleet(install, processes=1, autoscale_s=0) as fleet, ThreadPoolExecutor() as pool:
-        create("eviction", {"policy": "lru"}, {"policy": "sieve"}, blocks=600, auto_halt=False)
+        create("eviction", {"policy": "lru"}, {"policy": "sieve"}, blocks=600)
         faulting = pool.submit(faults)
         report = fleet.run(lambda _: None)
         faulting.result()

@@ -7,6 +7,7 @@ import psutil
 import pytest
 
 import switchback
+from tests.server.test_workers import processes_of
 from tests.waiting import until
 from verification.harness.creating import create_file_soon
 
@@ -25,10 +26,8 @@ metrics.error = {{ better = "lower", halt_above = 0.05 }}
 
 @pytest.fixture
 def node(install, tmp_path):
-    """It runs treatment. A server is ready before its harm watch, which cannot start without etcd."""
+    """It runs treatment. The servers' harm watch may not have started yet."""
     install.up(3)
-    logs = list(install.folder.glob("servers/*/log"))
-    until(lambda: any("now watching for harm" in log.read_text() for log in logs))
     create_file_soon(FILE.format, 8)
     with ExitStack() as stack:
         nodes = [switchback.connect(cluster, spool_dir=tmp_path / "spool") for cluster in "ab"]
@@ -47,12 +46,21 @@ def fail_until_withdrawn(node):
     timer.cancel()
 
 
-def test_harm_is_withdrawn_while_etcd_is_down_and_the_suspension_is_stored_later(node, cli, tmp_path):
+@pytest.mark.parametrize("has_watch", [True, False])
+def test_harm_is_withdrawn_while_etcd_is_down_and_the_suspension_is_stored_later(
+    node, install, cli, tmp_path, has_watch
+):
+    """No watch can start without etcd. Then the node itself must withdraw."""
+    logs = list(install.folder.glob("servers/*/log"))
+    until(lambda: not has_watch or any("now watching for harm" in log.read_text() for log in logs))
     with ExitStack() as stack:
         for process in psutil.process_iter(["name", "cmdline"]):
             if process.info["name"] == "etcd" and str(tmp_path) in str(process.info["cmdline"]):
                 process.suspend()
                 stack.callback(process.resume)
+        for name in () if has_watch else ("s1", "s2", "s3"):
+            for reader in processes_of(install, name, "reader", "1"):
+                reader.kill()
         fail_until_withdrawn(node)
     assert until(lambda: "suspend" in cli("history", check=False).stdout.lower())
 

@@ -13,6 +13,7 @@ from switchback.cli.client import Client
 from switchback.errors import InputError
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.files import parse_experiment
+from tests import waiting
 from tests.creating import created
 from tests.reports.test_commands import until
 from tests.reports.test_export import documented_check
@@ -155,7 +156,8 @@ def test_each_experiment_has_its_own_retention_and_the_longest_wins(one_server, 
         brief=(["a", "b", "c"], 'keep_raw = "5s"'), long=(["b"], 'keep_raw = "1h"'), plain=(["c"], "")
     )
     until(lambda: expired("brief") == {"a": 4})
-    until(lambda: not list(one_server.data("s1").rglob("raw-*-k5-*")))
+    looks_every_s = 5
+    waiting.until(lambda: not list(one_server.data("s1").rglob("raw-*-k5-*")), looks_every_s)
     assert [expired(name) for name in ("earlier", "long", "plain")] == [{}, {}, {}]
 
     cli("backup", tmp_path / "backup")  # It must walk over the gap too.

@@ -21,6 +21,7 @@ VAGUE_WIDTH_US, FLOORED_BY_US = 200_000, 999
 CUT_WITHIN_US = 5 * SECOND  # A worker flushes at least this often.
 HALT_US = SECOND
 REGISTER_US = 3 * SECOND
+STALLED_US = 20_000  # A worker looks at the time every 5 ms, and a few slow requests may be due as well.
 
 
 def flag(wrong: Array, ids: Array, what: str) -> Findings:
@@ -46,8 +47,9 @@ def unheard(r: Record, node: Event, name: str, seal: Event) -> bool:
     if node["cluster"] != seal["cluster"] or node["stream"] in roster:
         return False
     # A node closes just after its last flush. The cut may hold up the answer, and so the end of `close`.
-    flushed = {flush["node"]: flush["at"] for flush in r.of("flush")}
-    ends = [(each["node"], flushed[each["node"]]) for each in r.of("closed")]
+    # One whose flush failed still has rows to send, so it lives until then.
+    flushed = {flush["node"]: flush["at"] if flush["ok"] else math.inf for flush in r.of("flush")}
+    ends = [(each["node"], min(flushed[each["node"]], each["at"])) for each in r.of("closed")]
     ends += [(f["node"], f["since"]) for f in r.of("fault") if f["what"] in ("crash", "vanish")]
     ended = {r.nodes[number]["stream"] for number, at in ends if at < seal["sealed_us"]}
     return roster - ended <= {m["stream"] for m in seal["missing"]} and any(
@@ -159,7 +161,8 @@ def fates(r: Record, names: list[str]) -> tuple[Array, Array]:
     """For each measurement sent: whether it is absent, and whether it is late, in any of these.
 
     One that a stall delayed past an experiment's end is in none of its blocks, so it is not absent.
-    That is no excuse where another export has it with a time before the end.
+    That is no excuse where another export has it with a time before the end, or where its node has more
+    such rows than a stall can hold up.
     """
     absent, late = np.zeros((2, len(r.sent["id"])), bool)
     ends_us = {name: final["schedule"]["end_us"] for name, final in r.final.items()}
@@ -171,6 +174,9 @@ def fates(r: Record, names: list[str]) -> tuple[Array, Array]:
         late[s["sent"][s["late"]]] = True
         if name != HALTED.name:
             due = (r.sent["returned"] < ends_us[name]) | (stored_us < ends_us[name])
+            past = np.bincount(r.sent["node"][~due], minlength=max(r.nodes) + 1)
+            too_many = [n for n, node in r.nodes.items() if past[n] > node["rate"] * STALLED_US / SECOND]
+            due |= np.isin(r.sent["node"], too_many)
             absent |= due & (np.bincount(s["sent"], minlength=len(absent)) == 0)
     return absent, late
 
