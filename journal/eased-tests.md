@@ -130,7 +130,7 @@ A model reviewer read every line that was removed from the tests and checkers fr
 | halting/test_harm_in_an_outage | The set-up waited for the harm watch before etcd went. | **Put back**, with the old 45 s. A new case also kills every reader, so that no watch can be there. The node then withdraws by itself after about 30 s, and its suspension is stored later. One case still waits, to try the watch. We first expected the owners' `expired` after 45 s, but the node is sooner. |
 | analysis/test_unseen_harm, a hang beside lulls as long | Its input gained hung requests or a death. | The old input is back. It has a sound run's data and ships, and [its first line must say so](wrong-answers-of-the-analysis.md#tests-that-had-been-eased). |
 | The promise check's `unheard` | A node that closes ended with its last flush. | Read by a model that had not written it. It was too wide for a flush that gave up, since that node still has rows to send. Only one that succeeded now ends a node. |
-| The promise check's `fates` | Rows that returned after the end were excused without bound. | At most 20 ms of a node's rows are. Workers stop a second before the end, and look at the time every 5 ms. |
+| The promise check's `fates` | Rows that returned after the end were excused without bound. | At most 20 ms of a node's rows are. Workers stop a second before the end, and look at the time every 5 ms. A first form also bound the nodes that outlast a screen by design. |
 | node/test_on_flip_endings, a parent's loop; agent/test_clients, a death in an earlier block | Both passed by asserting the fault. | The first stays: [the old demand was unsafe](bugs/children-forked-on-treatment.md). The second [is fixed](bugs/neighbour-drops-a-client-s-death.md), and ledger/test_deaths demands the death in each open block that holds it. |
 | analysis/test_checks, a large loss; server/test_long_stops, two tests | `withheld` for `worse`, and an operator's `clock --accept` | **Not put back.** Both err safely, and [here is why](wrong-answers-of-the-analysis.md#tests-that-had-been-eased). |
 | reports/test_expired; agent/test_blindness; the promise check's expiry | Instant checks waited up to 120 s and 90 s, or 20 s for a seal. | The first two have 5 s, which is the longest between two looks of the retention. The third keeps the 20 s that are promised for a seal. |

@@ -29,8 +29,8 @@ def test_a_neighbour_that_is_not_named_missing_must_have_ended(flushes_s, closed
     assert unheard(record, nodes[2], "e", seal) == excused
 
 
-@pytest.mark.parametrize(("past_the_end", "absent"), [(0, 0), (4, 0), (5, 5)])
-def test_no_more_rows_are_past_the_end_than_a_stall_holds_up(past_the_end, absent):
+@pytest.mark.parametrize(("until_s", "past_the_end", "absent"), [(59, 4, 0), (59, 5, 5), (70, 5, 0)])
+def test_no_more_rows_are_past_the_end_than_a_stall_holds_up(until_s, past_the_end, absent):
     """Each of two nodes records 200 a second, and the first row is stored."""
     returned = np.array([59, 61, *[61] * past_the_end]) * SECOND
     sent = {
@@ -39,6 +39,7 @@ def test_no_more_rows_are_past_the_end_than_a_stall_holds_up(past_the_end, absen
         "node": np.array([1, 1, *[2] * past_the_end]),
     }
     stored = {"sent": np.array([0]), "time": returned[:1], "late": np.array([False])}
-    nodes, final = {n: {"rate": 200} for n in (1, 2)}, {"schedule": {"end_us": 60 * SECOND}}
+    nodes = {n: {"rate": 200, "until": until_s * SECOND} for n in (1, 2)}
+    final = {"schedule": {"end_us": 60 * SECOND}}
     record = Record([], nodes, sent, {"e": stored}, {"e": final}, {}, {}, {})
     assert fates(record, ["e"])[0].sum() == absent

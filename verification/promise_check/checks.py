@@ -161,8 +161,8 @@ def fates(r: Record, names: list[str]) -> tuple[Array, Array]:
     """For each measurement sent: whether it is absent, and whether it is late, in any of these.
 
     One that a stall delayed past an experiment's end is in none of its blocks, so it is not absent.
-    That is no excuse where another export has it with a time before the end, or where its node has more
-    such rows than a stall can hold up.
+    That is no excuse where another export has it with a time before the end, or where a node that was to
+    stop by then has more such rows than a stall can hold up.
     """
     absent, late = np.zeros((2, len(r.sent["id"])), bool)
     ends_us = {name: final["schedule"]["end_us"] for name, final in r.final.items()}
@@ -175,7 +175,8 @@ def fates(r: Record, names: list[str]) -> tuple[Array, Array]:
         if name != HALTED.name:
             due = (r.sent["returned"] < ends_us[name]) | (stored_us < ends_us[name])
             past = np.bincount(r.sent["node"][~due], minlength=max(r.nodes) + 1)
-            too_many = [n for n, node in r.nodes.items() if past[n] > node["rate"] * STALLED_US / SECOND]
+            rates = {n: node["rate"] for n, node in r.nodes.items() if node["until"] <= ends_us[name]}
+            too_many = [n for n, rate in rates.items() if past[n] > rate * STALLED_US / SECOND]
             due |= np.isin(r.sent["node"], too_many)
             absent |= due & (np.bincount(s["sent"], minlength=len(absent)) == 0)
     return absent, late
