@@ -35,17 +35,23 @@ func TestMiddleware(t *testing.T) {
 		"/fine":      {status(), false, []float64{0, 0}},
 		"/absent":    {status(404, 500), false, []float64{0, 0}},
 		"/failed":    {status(103, 503), false, []float64{1, 0}},
+		"/panicked":  {func(http.ResponseWriter, *http.Request) { panic("x") }, false, []float64{1, 0}},
 		"/abandoned": {status(500), true, []float64{0, 1}},
 		"/whole":     {sized("5", 200, "fares"), false, []float64{0, 0}},
+		"/unchanged": {sized("5", 304, ""), false, []float64{0, 0}},
 		"/short":     {sized("6", 200, "fares"), false, []float64{1, 0}},
 		"/left":      {sized("6", 200, "fares"), true, []float64{0, 1}},
+		"/health":    {status(), false, nil},
 	} {
 		n, ctx := testNode(t), context.Background()
 		if c.hasHungUp {
 			ctx = ended()
 		}
-		nested := n.Middleware(n.Middleware(c.handler))
-		nested.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", name, nil).WithContext(ctx))
+		func() {
+			defer func() { recover() }()
+			nested := n.Middleware(n.Middleware(c.handler, "/health"), "/health")
+			nested.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", name, nil).WithContext(ctx))
+		}()
 		var got []float64
 		for _, row := range heldRows(n) {
 			got = append(got, row[1:]...)

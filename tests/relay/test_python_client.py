@@ -45,16 +45,17 @@ os.waitpid(pid, 0)
 
 
 @pytest.mark.parametrize(
-    ("ending", "deaths"),
+    ("ending", "status", "deaths"),
     [
-        ("os.kill(os.getpid(), signal.SIGTERM); time.sleep(60)", 0),
-        ("os.execv('/bin/true', ['true'])", 0),
-        ("os._exit(3)", 1),
-        ("with node: 1 / 0", 1),
+        ("os.kill(os.getpid(), signal.SIGTERM); time.sleep(60)", -signal.SIGTERM, 0),
+        ("os.execv('/bin/true', ['true'])", 0, 0),
+        ("os._exit(3)", 3, 1),
+        ("sys.exit(3)", 3, 1),
+        ("with node: 1 / 0", 1, 1),
     ],
 )
-def test_the_ends_that_only_python_has(machine, platform, ending, deaths):
-    machine.start(*python(f"{CONNECT}node.begin().record(n=1)\n{ending}")).wait()
+def test_the_ends_that_only_python_has(machine, platform, ending, status, deaths):
+    assert machine.start(*python(f"{CONNECT}node.begin().record(n=1)\n{ending}")).wait() == status
     until(lambda: told(platform, "clients") and not machine.files())
     machine.stop_relay()
     assert (platform.values(), len(told(platform, "deaths"))) == ([1], deaths)

@@ -1,5 +1,7 @@
 """The promise check at toy size. The checks that a slow machine can fail are run, and not judged."""
 
+import pytest
+
 from verification.harness import sandbox
 from verification.promise_check.record import load
 from verification.promise_check.report import judge
@@ -29,10 +31,11 @@ def test_relays_keep_their_promises_and_every_check_notices_a_lie(tmp_path):
     assert blind == []
 
 
-def test_five_servers_keep_their_promises_while_a_home_is_destroyed(tmp_path):
-    """One cluster is at home there. The other three have no home, so they may lose nothing."""
+@pytest.mark.parametrize("part", ["regions", "homes"])
+def test_five_servers_keep_their_promises_while_a_region_is_destroyed(tmp_path, part):
+    """With `homes`, one cluster is at home there. A cluster with no home may lose nothing."""
     seed, servers = 1, 5
-    done = sandbox.run("verification.promise_check.play", tmp_path, "homes", seed, servers, 0, 0)
+    done = sandbox.run("verification.promise_check.play", tmp_path, part, seed, servers, 0, 0)
     print(done.stdout)
     findings, blind = judge(load(tmp_path))
     untimed = "labels", "no_guessing", "acknowledgements", "crashes", "seals_stay"

@@ -181,9 +181,11 @@ def test_a_process_with_no_id_that_moves_to_another_collector_is_refused(port):
     )
 
 
-def test_providers_with_one_resource_that_count_alike_in_the_same_millisecond_are_named(port):
-    count, named = port([part(at_s, "a", False, NODE | ID) for at_s in TIMES_S for _ in range(2)])
-    assert count == 40 and named[0][0] <= 0.1 and named[0][1] >= 40
+@both
+def test_providers_with_one_resource_that_count_alike_in_the_same_millisecond_are_named(port, delta):
+    """A Collector's deltas are refused."""
+    count, named = port([part(at_s, "a", delta, NODE | ID) for at_s in TIMES_S for _ in range(2)])
+    assert count == (0 if delta else 40) and named[0][0] <= 0.1 and named[0][1] >= 40
 
 
 @pytest.mark.parametrize("ids", ["ab", "aa"], ids=["a proxy", "workers with one id"])

@@ -178,6 +178,19 @@ def test_a_restart_that_reaches_the_very_same_count_is_counted_or_named(tells):
     assert bench.settle().named("one")[-1][1] == 15 and bool(bench.unread) == tells
 
 
+@pytest.mark.parametrize("others", [0, 10])
+def test_a_page_whose_sum_is_a_request_ahead_of_its_count_loses_nothing(others):
+    """Python's client gives one now and then. Requests take 1 s, and one ends amid the page at 30 s."""
+    bench = Bench(MS, asks_who=True)
+    for step in range(9):
+        count = 5 + others * step
+        text = f"took_count {count + (step > 3)}\ntook_sum {count + (step >= 3)}"
+        bench.scrape(10 * step, text, -50.5)
+    count, total = bench.settle().included("ms")
+    assert count == 8 * others + 1 and total == pytest.approx(1000 * count)
+    assert all(to_s <= 0 for _, to_s in bench.named("ms"))
+
+
 @pytest.mark.parametrize("lag_s", [3, 45, 400])
 def test_a_scraped_sample_counts_at_its_own_time(lag_s):
     """Errors happen only in odd blocks. The two counters are refreshed at different moments."""

@@ -12,6 +12,7 @@ from tests.waiting import until
 FAILING = {
     "is killed": "SIGKILL",
     "crashes": "crash",
+    "fails, and closes nothing": "exit:1",
     "crashes, and closes on the way": "clean_up crash",
     "fails, and closes on the way": "clean_up exit:1",
     "fails as it is stopped": "clean_up:fails SIGTERM",
@@ -62,6 +63,8 @@ def play(fleet, platform, endings):
 
 def take(client, step):
     match step.split(":"):
+        case ["clean_up", "panics"]:
+            return client.panic_when_stopped(seconds=PATIENT_S)
         case ["clean_up", *fails]:
             return client.clean_up(seconds=PATIENT_S, fails=bool(fails))
         case ["close" | "finish"]:
@@ -96,6 +99,23 @@ def test_where_the_kernel_tells_no_status_an_end_is_in_order_only_if_that_is_kno
     fleet.start_relay(program=BLIND_RELAY)
     endings = {name: steps for name, steps in (FAILING | HEALTHY).items() if "linger SIGTERM" not in steps}
     assert play(fleet, platform, endings) == sorted(FAILING.keys() ^ misjudged(kind, has_status=False))
+
+
+@pytest.mark.parametrize("is_blind", [False, True])
+@pytest.mark.parametrize(
+    ("kind", "steps", "has_died"),
+    [
+        ("go", "SIGTERM", True),
+        ("go", "clean_up:panics SIGTERM", True),
+        ("java", "close end", False),
+        ("relayed-python", "exit:0", False),
+    ],
+)
+def test_the_ends_that_differ_by_language(fleet, platform, steps, has_died, is_blind):
+    if is_blind:
+        fleet.stop_relay()
+        fleet.start_relay(program=BLIND_RELAY)
+    assert play(fleet, platform, {"it": steps}) == ["it"] * has_died
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Go tells no library of its exit status")

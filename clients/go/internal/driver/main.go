@@ -94,6 +94,14 @@ func (d *driver) run(c command) any {
 		}
 		stopping, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		context.AfterFunc(stopping, func() { d.exit(0) })
+	case "panic_when_stopped":
+		stopping, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+		context.AfterFunc(stopping, func() {
+			ctx, cancel := context.WithTimeout(context.Background(), patience)
+			defer cancel()
+			defer func() { d.node.Close(ctx) }()
+			panic("planted")
+		})
 	case "exit":
 		d.exit(c.Status)
 	case "crash":
