@@ -255,6 +255,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Tests on the wall clock run in a phase of their own](test-phases.md)
 - [The first line says what a run could not see](unseen-in-the-first-line.md)
 - [A reading of the tests that the merge changed](merge-tests-read.md)
+- [A reading of the tests that the three contracts changed](contracts-tests-read.md)
 
 ### Seen by a newcomer
 

@@ -28,6 +28,7 @@ class Bench:
     def __init__(self, *its_rules, replica_label="copy"):
         self._rules, self._samples = its_rules, []
         self.values, self.uncertain, self.vanished, self.deaths = defaultdict(list), [], [], []
+        self.excluded = Counter()
         self.meter = ClusterMeter(us(0), 30 * S, "cluster", replica_label)
 
     def store(self, name, value_at, times=TIMES, arrives=lambda at_s: at_s, instance="p", **labels):
@@ -54,8 +55,11 @@ class Bench:
     def _keep(self, settled, from_us):
         for rows in (rows for part in settled.parts for rows in part.rows):
             assert list(rows.times_us) == sorted(rows.times_us) and rows.times_us[0] >= from_us
-            for metric, values in rows.columns.items() if rows.stamps[0].status is Status.CONFIRMED else ():
-                self.values[metric, rows.stamps[0].block] += values
+            for metric, values in rows.columns.items():
+                if rows.stamps[0].status is Status.CONFIRMED:
+                    self.values[metric, rows.stamps[0].block] += values
+                else:
+                    self.excluded[metric, rows.stamps[0].block] += len(values)
         assert all(each.last_us >= from_us for each in settled.vanished)
         self.vanished += settled.vanished
         self.uncertain += settled.uncertain
@@ -193,7 +197,8 @@ def test_a_series_that_comes_back_or_has_its_own_times_is_not_new():
     bench.store("asked_total", lambda _: 9000, [5, 15, *range(155, 360, 10)], code="500")
     bench.store("asked_total", lambda _: 9000, range(157, 360, 10), code="503")
     assert set(bench.run().valid("error", 1)) == {0} and bench.total("error", 2) == (90, 0)
-    assert len(bench.values["error", 1]) <= 90 and any(low < 150 < high for low, high in bench.named())
+    assert (len(bench.values["error", 1]), len(bench.valid("error", 1))) == (90, 70)
+    assert any(low < 150 < high for low, high in bench.named())
 
 
 def test_a_hole_in_the_store_is_excluded_or_named_and_is_no_vanishing():
@@ -204,6 +209,7 @@ def test_a_hole_in_the_store_is_excluded_or_named_and_is_no_vanishing():
     assert bench.run().named() == [(115, 185)] and not bench.vanished
     assert {each.metric for each in bench.uncertain if each.from_us > us(100)} == {"pods"}
     assert bench.total("error", 1) == (20, 0) and bench.total("pods", 1) == (30, 30)
+    assert bench.excluded["error", 1] == 80, "the hole's 70, and the 10 across the block's edge"
 
 
 def test_a_native_histogram_counts_once_beside_its_classic_form_and_may_merge_its_buckets():

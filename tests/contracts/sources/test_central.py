@@ -92,11 +92,12 @@ def test_a_process_that_has_left_holds_no_block_up(read, stored, reports, shows)
 
 
 @anywhere
-@pytest.mark.parametrize("later_s", [12, -22, None], ids=["evicted", "deployed", "scaled in"])
+@pytest.mark.parametrize("later_s", [12, 20, -22, None], ids=["evicted", "slowly", "deployed", "scaled in"])
 def test_a_process_that_leaves_while_it_is_down_has_died_if_it_is_then_replaced(read, at_s, later_s):
+    at_s = min(at_s, 550) if later_s == 20 else at_s  # Across a flip, a replacement must come sooner.
     leaving = Process("p", to_s=at_s + 27, outages=((at_s, 9000),))
     story = fleet(leaving, *([Process("q", from_s=at_s + later_s)] if later_s else []))
-    assert deaths_in(story, read(story)["a"]) == [1] * (later_s == 12)
+    assert deaths_in(story, read(story)["a"]) == [1] * (later_s in (12, 20))
 
 
 @pytest.mark.parametrize("is_replaced", [True, False])
