@@ -192,6 +192,24 @@ def test_an_emptied_install_refuses_a_first_token_that_was_rotated(install, cli,
         assert not is_empty(install) and Client(second).call("GET", "/v1/status", token=second.reader_token)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Running nodes need it to come back.")
+def test_an_emptied_install_refuses_a_first_node_token_that_was_rotated(install, cli, container):
+    token = install.config.node_token
+
+    def is_revoked():
+        with pytest.raises(InputError) as refusal:
+            Client(install.config).call("GET", "/v1/status", token=token)
+        return "revoked" in str(refusal.value)
+
+    with container():
+        cli("init")
+        cli("credentials", "rotate", token_hash(token)[:ID_DIGITS], "--grace", "0s")
+        until(is_revoked)
+    with container():
+        cli("init")
+        assert is_revoked()
+
+
 def test_new_tokens_outlast_an_answer_that_is_lost(install, cli):
     def ask(body):
         asked.append(body.new_tokens)

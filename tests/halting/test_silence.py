@@ -89,6 +89,11 @@ def test_traffic_that_turns_up_nowhere_suspends_every_cluster():
     assert not first.clusters
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A hang sends the same numbers.")
+def test_traffic_that_leaves_the_experiment_costs_its_other_clusters_under_an_hour():
+    assert without_a_region(others_take_it=False).history.suspensions[0].until_us
+
+
 def test_a_treatment_that_makes_a_balancer_drain_its_clusters_is_halted():
     assert without_a_region(True, lambda at, age_s: at >= 1800 and age_s is not None).trip
 
