@@ -155,6 +155,13 @@ def test_the_data_checks_the_declaration(coin, settles_us):
     assert found.verdict == "withheld" and any("`settles_within` is wrong" in each for each in found.reasons)
 
 
+@pytest.mark.parametrize(("move", "way"), [(3, "fading"), (-3, "growing")])
+def test_an_effect_that_has_not_settled_says_which_way_it_goes(move, way):
+    table = World().table(plan(coin="matched", settles_within_us=0))
+    found = analyze(adding(table, lambda arms, _: move * lagged(arms, 2.5)))
+    assert f"The gain in {table.primary} seems to go on {way}" in " ".join(found.reasons)
+
+
 def test_a_declaration_does_not_vouch_for_what_the_clusters_share():
     found = analyze(adding(World().table(plan(days=1, settles_within_us=0)), MISLEADING["a shared database"]))
     assert found.verdict == "worse" and found.low < 2 < found.high

@@ -146,3 +146,37 @@ def test_only_the_cause_is_named_when_servers_fail(three_servers, page, cli, sta
     three_servers.start("s1")
     until(lambda: "s1      waiting" in cli("status").stdout)
     assert "s1 is down" not in cli("status").stdout
+
+
+def test_a_stop_gets_its_all_clear_only_once_a_frozen_node_has_confirmed(one_server, page, cli, start_apps):
+    start_apps("a", 1)
+    frozen = psutil.Process(start_apps("b", 1)[0].pid)
+    planned("e", ["a", "b"], 3)
+    planned("healthy", ["a"], 3)
+    until(lambda: cli("blocks", "e", "--json").stdout.count('"digest"') >= 4)
+    open_front_page(page, one_server)
+
+    def said_by_all(text):
+        until_shown(page, "#row-e", text)
+        until(lambda: f"e: {text}" in cli("status").stdout)
+        until(lambda: text in " ".join(cli("results", "e").stdout.split()))
+
+    cli("pause", "e", "--reason", "INC-1")
+    said_by_all("All 2 paused clusters are on control.")
+    cli("resume", "e")
+    assert "on control" not in cli("status").stdout
+    frozen.suspend()
+    try:
+        assert cli("halt", "e", check=False).returncode == 1
+        said_by_all("Control is not confirmed in 1 of 2 clusters: b.")
+        expect(page.locator("#attention li").first).to_contain_text("b-0")
+        expect(page.locator("#row-e")).to_contain_text("May be on treatment")
+        page.get_by_label("Show").select_option("troubled")
+        expect(page.locator("#row-e")).to_be_visible()
+        expect(page.locator("#row-healthy")).to_be_hidden()
+        page.get_by_label("Show").select_option("")
+    finally:
+        frozen.resume()
+    said_by_all("All 2 clusters are on control.")
+    page.locator("#row-e a").click()
+    until_shown(page, "#standing", "All 2 clusters are on control.")

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from switchback.analysis.report import Check, Interval
+from switchback.analysis.report import Check, ControlError, Interval
 from switchback.analysis.verdicts.amounts import from_to
 from switchback.cli.results import show
 from switchback.schedule.experiment import Metric
@@ -81,7 +81,7 @@ def test_an_edit_and_a_halt_leave_one_count_of_pairs(page, tmp_path, printed):
     view = view_of(seals(plan, range(50)), history, 60)
     opened(page, view, tmp_path)
     text = printed(view)
-    for part, words in (("#left-out", "the 20 blocks before an edit"), ("#evidence", "15 of 15 pairs")):
+    for part, words in (("#left-out", "the 20 blocks before an edit"), ("#evidence", "From 15 pairs")):
         assert words in page.locator(part).inner_text() in text
     expect(page.locator(".legend")).to_contain_text("left out: before an edit")
 
@@ -113,16 +113,18 @@ def test_every_view_of_overruled_short_blocks_says_so(page, tmp_path, printed):
 )
 def test_only_a_guardrail_that_is_safe_looks_safe(guard, label):
     view = view_of(*with_guardrails(1))
-    control = view.results.metrics[3].control
-    results = with_row(
-        view, 3, guard=guard, low=-1.0, high=1e-9, launch=Interval(0, -0.05 * control, 1)
-    ).results
+    launch, exact = Interval(0, -0.05 * view.results.metrics[3].control, 1), ControlError(0, 0, True)
+    results = with_row(view, 3, guard=guard, low=-1.0, high=1e-9, launch=launch, control_error=exact).results
     assert verdicts.standing(results, results.metrics[3]) == ("undecided", label)
 
 
 def test_the_effects_fit_in_any_fallback_font(page, tmp_path):
     error = Metric("lower", margin_percent=20.0, unit="errors for every request served")
-    opened(page, with_row(view_of(*with_guardrails(1.08, error=error)), 3, relative=Interval()), tmp_path)
+    opened(
+        page,
+        with_row(view_of(*with_guardrails(1.08, error=error)), 3, relative=Interval(), control_error=None),
+        tmp_path,
+    )
     for font in ("sans-serif", "serif", "monospace"):
         page.evaluate("font => { document.body.style.fontFamily = font }", font)
         for width in (PHONE["width"], 1024, LAPTOP["width"]):
@@ -137,14 +139,14 @@ def test_a_guardrail_that_is_surely_worse_says_so_with_its_margin(page, tmp_path
             1.08, error=Metric("lower", margin_percent=20.0, unit="errors for every request served")
         )
     )
-    view = with_row(view, 3, relative=Interval())
+    view = with_row(view, 3, relative=Interval(), control_error=None)
     opened(page, view, tmp_path, PHONE)
     row = page.locator("#effects tbody tr").filter(has_text="error")
     expect(row.locator(".badge")).to_have_text("Worse, within its margin")
-    for words in ("margin 20%", "% to +"):
+    for words in ("margin 0.000005", "(20%)", "% to +"):
         expect(row.get_by_text(words)).to_be_visible()
     expect(page.locator("#effects").get_by_text(ends := from_to(view.results.metrics[3]))).to_be_visible()
     assert page.locator("tbody :is(th, td)").evaluate_all(CLIPPED) == 0
     page.set_viewport_size(LAPTOP)
     assert page.locator("#effects .scroll").evaluate("each => each.scrollWidth <= each.clientWidth")
-    assert "20% worse, within its margin" in (text := printed(view)) and ends in " ".join(text.split())
+    assert "(20%) worse, within its margin" in (text := printed(view)) and ends in " ".join(text.split())

@@ -81,14 +81,14 @@ def test_after_a_halt_in_a_suspension_the_first_screen_shows_the_harm(page, tmp_
     expect(page.locator("#verdict strong")).to_have_css("color", "rgb(192, 42, 42)")
     expect(page.locator("#verdict")).to_contain_text("error was at least twice as bad under treatment")
     expect(page.locator("#verdict")).to_be_in_viewport(ratio=1)
-    expect(page.locator(".legend")).to_contain_text("suspended (8)")
+    expect(page.locator(".legend")).to_contain_text("suspended or paused (8)")
     assert not any(step.startswith(("Run", "If the estimate")) for step in view.results.next_steps)
 
 
 def test_suspended_pairs_are_not_counted_as_evidence():
     results = view_of(SEALED, HALTED).results
-    assert verdicts.evidence(results).startswith("From 3 of 4 pairs")
-    assert verdicts.omissions(results) == "This leaves out 1 pair in which treatment was suspended."
+    assert verdicts.evidence(results).startswith("From 3 pairs of blocks. It did not stop at its planned end")
+    assert verdicts.omissions(results) == "This leaves out 1 pair in which treatment was suspended or paused."
 
 
 def test_the_page_and_status_both_say_to_halt_a_suspended_run_that_is_worse():

@@ -214,7 +214,8 @@ def test_the_front_page_puts_what_needs_someone_first_and_can_be_searched(one_se
     expect(page.locator("#settings")).to_contain_text("slower = 64")
     for told in (page.locator("#history").inner_text(), cli("history", "slower").stdout):
         assert "never took effect, as the halt came first: `treatment.slower` from `64` to `2`" in told
-    assert page.locator("#standing").inner_text() in cli("halt", "slower").stdout
+    halted, _, receipts = page.locator("#standing").inner_text().partition(". ")
+    assert halted in cli("halt", "slower").stdout and receipts == "All of a is on control."
     expect(page.locator(".legend")).to_contain_text("after the halt")
     expect(page.locator(".legend")).not_to_contain_text("lost")
 

@@ -225,6 +225,8 @@ class Story(msgspec.Struct, frozen=True, kw_only=True):
     detail: SealDetail | None = None
     late: list[LateStream] = []
     after_halt: bool = False
+    withdrawn: Literal["suspended", "paused"] | None = None
+    """If it was scheduled for treatment, and that was withdrawn for some of its time so far."""
     lost_to: Literal["exclusions", "no_nodes"] | None = None
     """Why the analysis counts a sealed block as lost."""
 

@@ -106,6 +106,8 @@ class ExperimentStatus(msgspec.Struct, frozen=True):
     ended_blocks: int
     phase: Phase | None = None
     progress: str = ""
+    receipts: str = ""
+    """While it is paused, and for a day after a halt: which of its clusters are back on control."""
 
 
 class Status(msgspec.Struct, frozen=True, kw_only=True):

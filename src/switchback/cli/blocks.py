@@ -28,8 +28,7 @@ from switchback.errors import InputError, NotFoundError
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.views import Summary
 from switchback.wire.limits import MAX_LABEL_CHARACTERS
-from switchback.wording.concerns import is_dead
-from switchback.wording.states import tell
+from switchback.wording.states import is_dead, node_state, tell
 
 _NAMES_SHOWN = 3
 _CLUSTERS_A_CALL, _CALLS_AT_ONCE = 16, 6
@@ -251,7 +250,7 @@ def _print_nodes(roster: Sequence[Node]) -> None:
         (
             (
                 *(node.node, node.role, node.stream),
-                "marked" if node.marked else "connected" if node.connected else "away",
+                node_state(node),
                 *(_seconds(node.silent_us), format_instant(node.watermark_us)),
             )
             for node in roster

@@ -1,5 +1,6 @@
 """`create --check`: what each metric reads now, and who would apply each setting."""
 
+from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -80,7 +81,14 @@ def _check_settings(experiment: Experiment, checks: Checks, found: Findings) -> 
         hint = suggestion(setting, {name for check in undriven.values() for name in check.driven})
         who = []
         if caches := [cache for some in driving.values() for cache in some]:
-            who.append(f"Agents drive it on {listed(cache.cache for cache in caches)}.")
+            clusters = Counter(name for some in driving.values() for name in {each.cache for each in some})
+            places = (name + f" (in {each:,} clusters)" * (each > 1) for name, each in clusters.items())
+            who.append(f"Agents drive it on {listed(places)}.")
+            if (repeated := [n for n, each in clusters.items() if each > 1]) and experiment.coin != "fleet":
+                found.warnings.append(
+                    f"Several clusters have a target named {listed(repeated)}. If it is one thing that they "
+                    f'share, their agents will undo each other\'s {setting}. Then set `coin = "fleet"`.'
+                )
             if not any(cache.problem for cache in caches):
                 tried = all(cache.tried_treatment for cache in caches)
                 others = "every candidate" if experiment.candidates else "treatment"

@@ -15,7 +15,7 @@ from switchback.api.status import Standing
 from switchback.cli.options import read_duration_us
 from switchback.cli.output import clean, json_option, note, print_json, print_table, say
 from switchback.errors import InputError, NotFoundError
-from switchback.wording import candidates, concerns, labels, verdicts
+from switchback.wording import candidates, concerns, labels, states, verdicts
 from switchback.wording.format import number, percent, signed
 
 MAX_CLUSTER_ROWS = 10
@@ -125,11 +125,12 @@ def show(
     if omissions := verdicts.omissions(results):
         say(omissions)
     if results.effect is not None:
-        line = f"Effect on {results.primary}: {signed(results.effect)} {primary.unit}".rstrip()
-        line += f", from {signed(results.low)} to {signed(results.high)}" if results.low is not None else ""
         withheld = "Not to be trusted. " if results.verdict == "withheld" else ""
-        say(f"{withheld}{clean(line)}. That is treatment minus control.")
+        say(withheld + clean(verdicts.effect_sentence(primary)))
     now = [standing.text, *map(concerns.sentence, standing.attention[:MAX_CLUSTER_ROWS])] if standing else []
+    if standing:
+        ways = states.ways_out(results.experiment, standing.phase, results.verdict)
+        now += [f"{way.text} `{way.command}`" for way in ways]
     paragraphs = {"Now": now, "Why": results.reasons, "Next": results.next_steps, "Note": results.notes}
     for label, lines in (paragraphs | {"Also": results.caveats if detail else ()}).items():
         for index, line in enumerate(lines):
@@ -180,14 +181,14 @@ def _relative(row: MetricResult | LabelEffect) -> str:
 
 def _metric_row(results: Results, row: MetricResult) -> list[str]:
     role = "" if row.primary else " (guardrail)"
-    interval = _range(row.low, row.high)
+    own = verdicts.in_points(shown := verdicts.as_shown(row))
     return [
         row.metric,
         row.statistic,
-        number(row.control, row.unit),
-        signed(row.effect),
-        interval,
-        _relative(row),
+        verdicts.control_of(row),
+        signed(own.effect, own.unit if row.is_share else ""),
+        _range(own.low, own.high),
+        _relative(shown),
         verdicts.margin_of(row) or "-",
         verdicts.standing(results, row).label.lower() + role,
     ]

@@ -48,6 +48,7 @@ def status(as_json: bool) -> None:
         *(Concern("install", text, urgent=True) for text in said),
         *(concern for concern in told if concern.kind != "server"),
     ]
+    attention = concerns.worst_first(attention)
     report = replace(report, servers=servers, problems=[*said, *report.problems], attention=attention)
     return print_json(report) if as_json else _print(report)
 
@@ -106,6 +107,8 @@ def _print(report: Status) -> None:
                 for e in report.experiments
             ),
         )
+    for experiment in filter(lambda each: each.receipts, report.experiments):
+        say(clean(f"{experiment.name}: {experiment.receipts}"))
     if report.disk and not report.disk.full_at_us:
         say(f"\n{outlook(report.disk)}")
     print_waiting([block for block in report.waiting if block.overdue], "Overdue for a seal:")

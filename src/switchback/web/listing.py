@@ -20,6 +20,7 @@ class Row(NamedTuple):
     """None until it has been worked out."""
     headline: str
     attention: list[Concern]
+    receipts: str
 
 
 def row(history: History, now_us: int, brief: tuple[Verdict, str, bool] | None, status: Status) -> Row:
@@ -28,7 +29,9 @@ def row(history: History, now_us: int, brief: tuple[Verdict, str, bool] | None, 
     verdict, headline, all_sealed = brief or (None, "", none_waits)
     phase = states.phase_of(summary := Summary.of(history, now_us), all_sealed)
     own = [concern for concern in status.attention if history.name in concern.experiments]
-    return Row(summary, phase, sorted(history.clusters()), verdict, states.headline_in(phase, headline), own)
+    receipts = "".join(each.receipts for each in status.experiments if each.name == history.name)
+    headline = states.headline_in(phase, headline)
+    return Row(summary, phase, sorted(history.clusters()), verdict, headline, own, receipts)
 
 
 def ordered(rows: Iterable[Row], attention: Sequence[Concern]) -> list[Row]:

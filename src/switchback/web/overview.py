@@ -24,6 +24,7 @@ from switchback.api.status import Concern, Standing
 from switchback.metadata.audit_trail import Event
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary, schedule_view
+from switchback.schedule.withdrawn import withdrawn_in
 from switchback.wording import states
 from switchback.wording.verdicts import pairs_set_aside
 
@@ -76,6 +77,7 @@ def overview(
     late: Mapping[str, Collection[int]],
     attention: Sequence[Concern] = (),
     events: Sequence[Event] = (),
+    receipts: str = "",
 ) -> Overview:
     """`late` gives each cluster's blocks that have late measurements."""
     grid, seals = found.grid, found.results.seals
@@ -85,13 +87,14 @@ def overview(
     present = history.experiment.block_at(now_us)
     steps = np.where(blocks < present, Cell.WAITING, np.where(blocks == present, Cell.RUNNING, Cell.FUTURE))
     moves = np.where(cells == Cell.FUTURE, steps, 0)
-    # No seal tells yet of a suspension in the block that runs, or that a halt ended.
-    last = history.experiment.block_at(min(now_us, history.halted_us or now_us))
-    if 0 <= (column := last - grid.first_block) < len(blocks):
-        treated = (letters[:, column] - ord("a")) % 2 == 1
-        open_ended = np.isin(cells[:, column], (Cell.FUTURE, Cell.AFTER_HALT))
-        rows = treated & open_ended & touched(history, grid.clusters, range(last, last + 1))[:, 0]
-        moves[rows, column] = Cell.SUSPENDED - cells[rows, column]
+    # No seal tells yet of a suspension in a block that runs or waits, or that a halt ended.
+    begun = blocks <= history.experiment.block_at(min(now_us, history.halted_us or now_us))
+    untold = begun & np.isin(cells, (Cell.FUTURE, Cell.AFTER_HALT)) & ((letters - ord("a")) % 2 == 1)
+    untold &= touched(history, grid.clusters, range(grid.first_block, grid.first_block + len(blocks)))
+    for row, column in np.argwhere(untold).tolist():
+        # A screen's suspension takes only one candidate.
+        if not grid.candidates or withdrawn_in(history, grid.clusters[row], blocks[column].item(), now_us):
+            moves[row, column] = Cell.SUSPENDED - cells[row, column]
     for row, cluster in enumerate(grid.clusters):
         if late_blocks := late.get(cluster):
             came_late = np.isin(blocks, list(late_blocks))
@@ -104,11 +107,9 @@ def overview(
         summary=summary,
         experiment=history.version_at(seals.last_block if seals else 0).experiment,
         in_force=history.version_at(min(states.blocks_run(summary), summary.planned_blocks - 1)).experiment,
-        standing=Standing(phase, states.standing(summary, phase), list(attention)),
+        standing=Standing(phase, states.standing(summary, phase, receipts), list(attention)),
         history=list(events),
-        results=msgspec.structs.replace(
-            found.results, headline=states.headline_in(phase, found.results.headline)
-        ),
+        results=states.results_in(phase, found.results),
         looks=found.looks,
         breakdowns=found.breakdowns,
         grid=Grid(grid.first_block, grid.clusters, _rows(letters + 2 * moves), grid.candidates),

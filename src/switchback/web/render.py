@@ -83,7 +83,7 @@ _templates.filters.update(
     prose=_prose,
     from_to=from_to,
     server_state=states.server_state,
-    trouble=concerns.LABELS.get,
+    trouble=concerns.label_of,
     counted=words.count,
     span=words.span,
     instant=words.instant,

@@ -2,7 +2,7 @@
 
 import re
 import shlex
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from switchback.analysis.report import FIX_RECORDING, Verdict
 from switchback.api.blocks import Node, WaitingBlock
@@ -10,9 +10,8 @@ from switchback.api.status import Concern, Phase, ServerStatus
 from switchback.clock import SECOND_US
 from switchback.schedule.views import Summary
 from switchback.segments.layout import Layout
-from switchback.timing import BATCH_INTERVAL_US
 from switchback.wording.format import NAMED, count, listed, size, span
-from switchback.wording.states import LIVE, server_state, suspensions
+from switchback.wording.states import LIVE, is_dead, server_state, suspensions, ways_out
 
 ALL_WELL = "Nothing needs attention."
 LABELS = {
@@ -33,6 +32,19 @@ _STOPPED = (
 
 def sentence(concern: Concern) -> str:
     return f"{concern.text} Run `{concern.command}`." if concern.command else concern.text
+
+
+def is_exposure(concern: Concern) -> bool:
+    """Something may be on treatment that should not be. Nothing else is as urgent."""
+    return concern.kind == "cache" and concern.urgent and " ON TREATMENT" in concern.text
+
+
+def worst_first(concerns: Iterable[Concern]) -> list[Concern]:
+    return sorted(concerns, key=lambda concern: (not is_exposure(concern), not concern.urgent))
+
+
+def label_of(concern: Concern) -> str | None:
+    return "May be on treatment" if is_exposure(concern) else LABELS.get(concern.kind)
 
 
 def labelled(concern: Concern) -> str:
@@ -101,14 +113,6 @@ def _of_etcd(servers: Sequence[ServerStatus], stopped: bool, others_down: bool) 
         yield Concern("server", text, urgent=True)
 
 
-def is_dead(node: Node) -> bool:
-    """One that has been away for less time may only be on its way to another server.
-
-    A frozen process keeps its connection, but one that works speaks in every interval.
-    """
-    return node.silent_us > BATCH_INTERVAL_US * (2 if node.connected else 1)
-
-
 def of_wait(block: WaitingBlock, experiments: Sequence[str], now_us: int) -> Concern:
     """`block` is the oldest that waits in its cluster, for each of `experiments`."""
     waited = f"Block {block.block:,} of {block.cluster} has waited {span(max(now_us - block.end_us, 0))}"
@@ -156,14 +160,15 @@ def of_verdict(summary: Summary, phase: Phase, verdict: Verdict | None, headline
     if phase in LIVE and verdict in ("worse", "harmful"):
         state = "is still running" if phase == "running" else f"is {phase}, but may resume"
         return Concern("verdict", f"{name} {state}. {headline}", f"switchback halt {name}", True, [name])
+    ways = "".join(f" {way.text} `{way.command}`." for way in ways_out(name, phase, verdict))
     if summary.suspended:
-        return Concern("verdict", f"{name} is suspended. {suspensions(summary)}", "", True, [name])
+        return Concern("verdict", f"{name} is suspended. {suspensions(summary)}{ways}", "", True, [name])
     running = phase in LIVE
     if verdict is None:
         return Concern("verdict", f"The verdict of {name} is still being worked out.", experiments=[name])
     if verdict == "withheld" or headline.startswith(FIX_RECORDING):
         state = "is running, but cannot give a verdict" if running else "has ended with no verdict"
-        return Concern("verdict", f"{name} {state}. {headline}", look, running, [name])
+        return Concern("verdict", f"{name} {state}. {headline}{ways}", look, running, [name])
     return None
 
 

@@ -1,14 +1,25 @@
-"""Where an experiment or a block stands."""
+"""Where an experiment or a block stands.
+
+The analysis knows only the seals, and the schedule only what was planned. These words go by the present:
+
+1. No advice is to let a run go on that is not going on, and a live run in trouble says how to stop it.
+2. A block is called by the arm that it was scheduled for only if nothing withdrew that arm.
+3. Only receipts say that a fleet is back on control.
+"""
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from switchback.analysis.report import DO_NOT_SHIP, HALT, KEEP_RUNNING
-from switchback.api.blocks import Story
+from msgspec.structs import replace
+
+from switchback.analysis.report import DO_NOT_SHIP, HALT, KEEP_RUNNING, Results, Verdict
+from switchback.api.blocks import Node, Story
 from switchback.api.status import Phase, ServerStatus
 from switchback.schedule.pauses import Pause
 from switchback.schedule.plan import KEPT
+from switchback.schedule.suspensions import Suspension
 from switchback.schedule.views import Summary
+from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.stamp import Arm, Status
 from switchback.wording.format import NAMED, count, instant, span
 
@@ -24,6 +35,12 @@ LABELS: dict[Phase, str] = {
 }
 LIVE: tuple[Phase, ...] = "running", "suspended", "paused"
 """In these, a halt would stop something."""
+_INSTEAD_OF_RUNNING: dict[Phase, str] = {
+    "sealing": "Wait for its last seals.",
+    "suspended": "Wait for the suspension to end, or halt it.",
+    "paused": "Resume it, or halt it.",
+}
+_LET_IT_RUN = "Let the experiment run"
 
 
 def server_state(server: ServerStatus) -> str:
@@ -34,6 +51,20 @@ def server_state(server: ServerStatus) -> str:
     if server.storage and server.storage.full:
         return "full"
     return "no etcd" if server.etcd_problem else "up"
+
+
+def is_dead(node: Node) -> bool:
+    """One that has been away for less time may only be on its way to another server.
+
+    A frozen process keeps its connection, but one that works speaks in every interval.
+    """
+    return node.silent_us > BATCH_INTERVAL_US * (2 if node.connected else 1)
+
+
+def node_state(node: Node) -> str:
+    if node.marked:
+        return "marked"
+    return "away" if not node.connected else "silent" if is_dead(node) else "connected"
 
 
 def phase_of(summary: Summary, all_sealed: bool) -> Phase:
@@ -51,8 +82,46 @@ def headline_in(phase: Phase, headline: str) -> str:
     if phase == "not_started":
         return "Nothing to decide yet. The experiment has not started."
     if phase == "sealing":
-        return headline.replace(KEEP_RUNNING, "Wait for its last seals.", 1).replace(HALT, DO_NOT_SHIP, 1)
-    return headline
+        headline = headline.replace(HALT, DO_NOT_SHIP, 1)
+    return headline.replace(KEEP_RUNNING, _INSTEAD_OF_RUNNING.get(phase, KEEP_RUNNING), 1)
+
+
+def results_in(phase: Phase, results: Results) -> Results:
+    """The same, for the first line and every next step."""
+
+    def step(text: str) -> str:
+        if phase == "running" or not text.startswith(_LET_IT_RUN):
+            return text
+        return _INSTEAD_OF_RUNNING.get(phase, "Run a new experiment.")
+
+    def steps(texts: Sequence[str]) -> tuple[str, ...]:
+        return tuple(dict.fromkeys(map(step, texts)))
+
+    rows = tuple(
+        replace(
+            row,
+            next_steps=steps(row.next_steps),
+            checks=tuple(replace(check, next_step=step(check.next_step)) for check in row.checks),
+        )
+        for row in results.metrics
+    )
+    headline = headline_in(phase, results.headline)
+    return replace(results, headline=headline, next_steps=steps(results.next_steps), metrics=rows)
+
+
+class WayOut(NamedTuple):
+    text: str
+    command: str
+
+
+def ways_out(name: str, phase: Phase, verdict: Verdict | None) -> list[WayOut]:
+    """Empty unless the run is live, and something is amiss."""
+    halt = WayOut("To end it for good:", f"switchback halt {name}")
+    if phase == "paused":
+        return [WayOut("To let it go on:", f"switchback resume {name}"), halt]
+    if phase == "running" and verdict in ("worse", "harmful", "withheld"):
+        return [halt._replace(text="It goes on serving treatment. To end that:")]
+    return [halt] * (phase == "suspended")
 
 
 def blocks_run(summary: Summary) -> int:
@@ -69,8 +138,8 @@ def progress(summary: Summary, phase: Phase) -> str:
     return f"{blocks_run(summary):,} of {count(summary.planned_blocks, 'block')} run"
 
 
-def standing(summary: Summary, phase: Phase) -> str:
-    """Whole sentences."""
+def standing(summary: Summary, phase: Phase, receipts: str = "") -> str:
+    """Whole sentences. `receipts` says what is back on control, if that has been asked."""
     if loss := summary.loss:
         halted_us = loss.halted_us or loss.ended_us
         first = (
@@ -89,17 +158,20 @@ def standing(summary: Summary, phase: Phase) -> str:
             if summary.halted_itself
             else given_reason(summary.halt_reason)
         )
-        return (
-            f"Halted at {instant(summary.halted_us)}, {where_halted(summary)}{why}. Connected nodes run "
-            f"control within a second, and cut-off nodes by {instant(summary.leases_end_us)}."
+        promise = (
+            f"Nodes run control once they hear of it, and cut-off nodes by {instant(summary.leases_end_us)}."
         )
+        return f"Halted at {instant(summary.halted_us)}, {where_halted(summary)}{why}. {receipts or promise}"
     if phase in LIVE:
-        running = f"Running block {summary.block:,} of {summary.blocks:,}, until {instant(summary.end_us)}."
+        where = f"{'Running' if phase == 'running' else 'In'} block {summary.block:,} of {summary.blocks:,}."
+        running = f"{where} The last one ends at {instant(summary.end_us)}."
         running += f" It is screening {', '.join(summary.candidates)}." * (len(summary.candidates) > 1)
-        running = f"{pause_sentence(summary.paused)} {running}".lstrip()
+        running = " ".join(filter(None, (pause_sentence(summary.paused), receipts, running)))
         return f"{running} {suspensions(summary)}" if summary.suspended else running
     if phase == "not_started":
-        start = f"Not started. It begins at {instant(summary.start_us)}."
+        start = (
+            f"Not started. It begins at {instant(summary.start_us)}, and ends at {instant(summary.end_us)}."
+        )
         return f"{start} {pause_sentence(summary.paused)}".rstrip()
     unsealed = ", but not all of its blocks are sealed" if phase == "sealing" else ""
     return f"Its last block ended at {instant(summary.end_us)}{unsealed}."
@@ -138,7 +210,14 @@ def suspensions(summary: Summary) -> str:
     )
     if any(not trip.lacks and trip.rule != "traffic_vanished" for trip in lasting):
         outlooks.append("To accept a new level, raise the metric's `margin`, and any limit.")
+    if harms := [each for each in summary.suspended if not each.trip.lacks]:
+        where = f"--cluster {harms[-1].witness} --block {block_of_harm(summary, harms[-1])}"
+        outlooks.append(f"`switchback blocks {summary.name} {where}` has the values once that is sealed.")
     return " ".join([*told, *outlooks])
+
+
+def block_of_harm(summary: Summary, suspension: Suspension) -> int:
+    return max(0, (suspension.harmed_us - summary.start_us) // summary.block_us)
 
 
 def where_halted(summary: Summary) -> str:
@@ -153,6 +232,8 @@ class Told(NamedTuple):
     label: str
     trouble: bool
     text: str
+    as_scheduled: bool = True
+    """False if its arm was withdrawn for some or all of it."""
 
 
 def tell(story: Story) -> Told:
@@ -160,29 +241,37 @@ def tell(story: Story) -> Told:
     if story.state == "lost":
         text = "This block is lost: the install was restored from a backup that had not sealed it."
         return Told("Lost", True, text)
-    if story.after_halt and not story.waiting_for:
+    if story.after_halt:
         unused = "The halt came before this block's end, so no estimate uses it."
-        return _suspended(story, unused) or Told("After the halt", False, unused)
+        text = f"{unused} Nodes ran control once they had heard of the halt."
+        return _suspended(story, unused) or Told("After the halt", False, text, as_scheduled=False)
+    if suspended := not story.seal and _suspended(story, _unsealed(story).text):
+        return suspended
     return _sealed(story) if story.seal else _unsealed(story)
 
 
 def _suspended(story: Story, more: str) -> Told | None:
+    if story.withdrawn and not story.seal:
+        why = f"Treatment was {story.withdrawn} in this block, so nodes were told to run control."
+        return Told("Suspended", True, f"{why} {more}", as_scheduled=False)
     if not (story.seal and story.detail and story.seal.arm != Arm.CONTROL.label):
         return None
     if not (suspended := sum(story.detail.slice_excluded.get(Status.SUSPENDED.label, ()))):
         return None
-    why = f"Treatment was suspended for harm, or paused, so {count(suspended, 'measurement')} ran control."
-    return Told("Suspended", True, f"{why} {more}")
+    why = f"Treatment was {story.withdrawn or 'withdrawn'}, so {count(suspended, 'measurement')} ran control."
+    return Told("Suspended", True, f"{why} {more}", as_scheduled=False)
 
 
 def _unsealed(story: Story) -> Told:
     if story.state == "future":
         return Told("To come", False, "This block has not begun.")
     if story.state == "running":
-        return Told("Running", False, "This block is running.")
+        return Told("Running", False, "This block has not ended.")
     whom = "an earlier block, or a few seconds in case a new node has yet to register"
     whom = count(len(story.waiting_for), "node") if story.waiting_for else whom
-    return Told("Waiting", True, f"This block has ended, and waits for {whom}.")
+    return Told(
+        "Waiting", any(map(is_dead, story.waiting_for)), f"This block has ended, and waits for {whom}."
+    )
 
 
 def _sealed(story: Story) -> Told:

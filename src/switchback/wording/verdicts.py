@@ -1,10 +1,18 @@
-"""How a verdict's parts read: each metric's standing, the evidence, and which numbers not to trust."""
+"""How a verdict's parts read: each metric's standing, the evidence, and which numbers not to trust.
+
+A row's badge rests on the very interval that the row shows, which is that of `as_shown`. So a guardrail has
+one worst case, and the first line gives the same one.
+"""
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from switchback.analysis.report import SHIP, Check, LabelEffect, MetricResult, Results, Verdict
+from switchback.analysis.verdicts.amounts import amount, most_harm, size_of
+from switchback.analysis.verdicts.amounts import as_shown as as_shown
 from switchback.schedule.versions import History
-from switchback.wording.format import count, label, number
+from switchback.wording.format import count, label, number, signed
 
 WITHHELD = "Not to be trusted: a check failed."
 OVERRULED = "These are the short blocks, which the long holds overruled."
@@ -34,7 +42,7 @@ def standing(results: Results, row: MetricResult) -> Standing:
     if row.verdict == "harmful":
         return Standing("harmful", "Harmful")
     if not row.primary:
-        return _of_guardrail(results, row)
+        return _of_guardrail(results, as_shown(row))
     if results.verdict == "undecided" and row.verdict in ("better", "no_difference"):
         guarded = any(each.guard in ("unproven", "coarse", "blind") for each in results.metrics)
         return Standing("undecided", f"{label(row.verdict)} by itself" if guarded else "Undecided")
@@ -66,23 +74,49 @@ def _of_guardrail(results: Results, row: MetricResult) -> Standing:
         better = most < 0 and results.verdict != "undecided"
         return Standing("better", "Better") if better else Standing("no_difference", "Within its margin")
     if row.guard == "bounded":
-        worst = row.launch.high if row.better == "lower" else -(row.launch.low or 0)
-        return Standing("undecided", f"At most {_amount(row, worst or 0)} worse")
+        return Standing("undecided", f"At most {most_harm(row)} worse")
+    if row.guard == "blind":
+        return Standing("undecided", "Undecided")
     if row.launch.low is None:
         return Standing("undecided", "Short run only")
     return Standing("undecided", "Too coarse to tell" if row.guard == "coarse" else "Harm not ruled out")
 
 
 def margin_of(row: MetricResult) -> str:
-    """Empty if it has none."""
-    return "" if row.margin is None else _amount(row, row.margin)
+    """Such as `0.75 ms (1%)`. Empty if it has none.
+
+    The rule goes by the metric's units. A range in percent has control's error too, so it can pass a margin
+    that the metric keeps. The margin then has no percent.
+    """
+    if row.margin is None:
+        return ""
+    size, ends = size_of(row, row.margin), as_shown(row).relative
+    if not row.control or ends.effect is None:
+        return size
+    share, worst = row.margin / abs(row.control), ends.high if row.better == "lower" else -(ends.low or 0)
+    if row.guard == "safe" and (worst or 0) > share:
+        return size
+    return f"{size} ({amount(100 * share, digits=2)}%)"
 
 
-def _amount(row: MetricResult, value: float) -> str:
-    """Such as `20%`, or in the metric's units if it has no percent."""
-    if row.control and row.relative.effect is not None:
-        return f"{number(float(f'{100 * value / abs(row.control):.2g}'))}%"
-    return number(value, row.unit)
+def in_points(row: MetricResult) -> MetricResult:
+    """For a table: a rate's effect and its ends, in percentage points. Any other row is as it was."""
+    if not row.is_share:
+        return row
+    effect, low, high = (each and 100 * each for each in (row.effect, row.low, row.high))
+    return replace(row, effect=effect, low=low, high=high, unit="points")
+
+
+def control_of(row: MetricResult) -> str:
+    if row.is_share and row.control is not None:
+        return f"{number(100 * row.control)}%"
+    return number(row.control, row.unit)
+
+
+def effect_sentence(row: MetricResult) -> str:
+    row = in_points(row)
+    ends = f", from {signed(row.low)} to {signed(row.high)}" * (row.low is not None)
+    return f"Effect on {row.name}: {signed(row.effect, row.unit)}{ends}. That is treatment minus control."
 
 
 def doubts(results: Results) -> list[tuple[MetricResult, Check]]:
@@ -145,7 +179,7 @@ def omissions(results: Results) -> str:
     if aside := len(pairs_set_aside(results)):
         parts.append(f"{count(aside, 'pair')} that {'was' if aside == 1 else 'were'} set aside")
     if suspended := results.suspended_pairs:
-        parts.append(f"{count(suspended, 'pair')} in which treatment was suspended")
+        parts.append(f"{count(suspended, 'pair')} in which treatment was suspended or paused")
     return f"This leaves out {', and '.join(parts)}." if parts else ""
 
 
@@ -154,6 +188,8 @@ def evidence(results: Results) -> str:
         return f"From {count(results.ranking.blocks, 'block')} of the screen."
     used = results.pairs - results.suspended_pairs - len(pairs_set_aside(results))
     pairs = count(used, "pair")
+    if results.planned_pairs is not None and not results.running and results.look != "final":
+        return f"From {pairs} of blocks. It did not stop at its planned end, so this counts as an early look."
     if results.planned_pairs is not None:
         pairs = f"{used:,} of {count(results.planned_pairs, 'pair')}"
     return f"From {pairs} of blocks, at {'the planned end' if results.look == 'final' else 'an early look'}."

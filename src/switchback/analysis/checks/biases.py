@@ -6,7 +6,7 @@ widens the interval, and a clear effect still gets its verdict.
 """
 
 from switchback.analysis.checks import carry_over
-from switchback.analysis.checks.carry_over import largest, shown
+from switchback.analysis.checks.carry_over import could_miss, largest, shown
 from switchback.analysis.estimates.intervals import Estimate
 from switchback.analysis.estimates.launch import NOTHING, Launch
 from switchback.analysis.estimates.measure import Measure
@@ -97,10 +97,10 @@ class Biases:
 
     def _minutes(self) -> tuple[Check, Estimate]:
         if not (minutes := self.launch.minutes):
-            unseen = "The effect in the minutes that the washout drops went untested."
+            unseen = "The effect during the washout went untested."
             return Check("minutes", "untested", unseen), NOTHING
-        found = f"The effect differs in the minutes that the washout drops, which adds {shown(minutes)}."
-        passed = Check("minutes", "passed", "The effect is the same in the minutes that the washout drops.")
+        found = f"The effect differs during the washout, which adds {shown(minutes)}."
+        passed = Check("minutes", "passed", "The effect is the same during the washout.")
         return self._added(passed, minutes, MINUTES_ERROR, found)
 
     def _slow(self) -> Check:
@@ -108,7 +108,7 @@ class Biases:
         if self.table.settles_in_washout:
             if not (sign := self.launch.sign_of_carry_over):
                 return untested
-            missed = f"No sign of carry-over, but a move of {amount(largest(sign))} could be missed."
+            missed = f"No sign of carry-over that outlasts a block. {could_miss(self._measure, sign)}"
             passed = Check("long_holds", "passed", missed)
             return self._unless_by_chance(self._against_the_word(sign) or passed, sign)
         if not (settled := self.settled):
@@ -143,7 +143,13 @@ class Biases:
         return Check(check.name, "passed", finding, bears=True)
 
     def _against_the_word(self, sign: Estimate) -> Check | None:
-        found = f"The effect goes on moving, by {shown(sign)} or more, so `settles_within` is wrong."
+        measure, effect = self._measure, self._measure.effect.value
+        way = "growing" if sign.value * effect > 0 else "fading"
+        what = "gain" if (effect > 0) == (measure.series.metric.better == "higher") else "loss"
+        found = (
+            f"The {what} in {measure.name} seems to go on {way}, "
+            f"by {shown(sign)} or more. That would mean that `settles_within` is wrong."
+        )
         step = "Run a new experiment with the default `coin` and `hold`, and without `settles_within`."
         return self._judged("long_holds", sign, DECLARED_ERROR, found, step)
 

@@ -39,14 +39,12 @@ def check_slices(measure: Measure) -> Tested:
     drift = measure.contrast.compare(edges.late - edges.early)
     drift = drift.at_least(measure.contrast.rounding(measure.values))
     finding = (
-        "Carry-over outlasts the washout: the effect is still moving after it, by "
+        "Carry-over seems to outlast the washout: the effect moved after it, by "
         f"{shown(drift)} from the first third of the kept window to the last."
     )
     if failure := measure.judge("carry_over", drift, SLICES_ERROR, measure.tolerance, finding, _LENGTHEN):
         return Tested(failure, drift)
-    finding = (
-        f"No sign of carry-over after the washout, but a drift of {amount(largest(drift))} could be missed."
-    )
+    finding = f"No sign of carry-over after the washout. {could_miss(measure, drift)}"
     if largest(drift) < measure.tolerance:
         finding = "The effect has settled by the end of the washout."
     return Tested(Check("carry_over", "passed", finding), drift)
@@ -69,7 +67,7 @@ def check_previous_arm(measure: Measure) -> Tested:
         )
     gap = gap.at_least(contrast.rounding(measure.values))
     finding = (
-        "Carry-over reaches from one block into the next: the effect differs by "
+        "Carry-over seems to reach from one block into the next: the effect differed by "
         f"{shown(gap)} when the block before ran the other arm."
     )
     failure = measure.judge("previous_arm", gap, PREVIOUS_ARM_ERROR, measure.tolerance, finding, _LENGTHEN)
@@ -79,6 +77,13 @@ def check_previous_arm(measure: Measure) -> Tested:
 
 def shown(estimate: Estimate) -> str:
     return f"{signed(estimate.value)} (give or take {amount(estimate.half_width(SHOWN_ERROR), digits=2)})"
+
+
+def could_miss(measure: Measure, move: Estimate) -> str:
+    size = amount(largest(move), measure.series.metric.unit)
+    if measure.events.are_shares and not measure.series.metric.unit:
+        size = f"{amount(100 * largest(move))} points"
+    return f"The effect on {measure.name} could move by up to {size} without this run showing it."
 
 
 def largest(estimate: Estimate) -> float:

@@ -3,6 +3,8 @@
 import math
 from decimal import Decimal
 
+from msgspec.structs import replace
+
 from switchback.analysis.report import LabelEffect, MetricResult
 
 
@@ -12,6 +14,30 @@ def amount(value: float, unit: str = "", digits: int = 3) -> str:
         rounded = float(text)
         text = f"{rounded:,.0f}" if abs(rounded) >= 1e4 else f"{Decimal(text):f}"
     return f"{text} {unit}".rstrip()
+
+
+def size_of(row: MetricResult, value: float) -> str:
+    """A change of that statistic, such as `0.42 ms`. A rate's is in percentage points."""
+    if not row.is_share:
+        return amount(value, row.unit)
+    return f"{(points := amount(100 * value))} point{'s' * (points != '1')}"
+
+
+def as_shown(row: MetricResult) -> MetricResult:
+    """A guardrail's good end is the one that must prove harm. Its bad end is the bound on a launch."""
+    if row.guard in (None, "harmed") or row.low is None or row.launch.low is None:
+        return row
+    worst = {"high": row.launch.high} if row.better == "lower" else {"low": row.launch.low}
+    return row.showing(replace(row.interval, **worst))
+
+
+def most_harm(row: MetricResult) -> str:
+    """The bad end of its interval, as its row has it: `9.1%` of control, or else in its own units."""
+    side = 1 if row.better == "lower" else -1
+    if (share := row.relative.high if side > 0 else row.relative.low) is None:
+        return size_of(row, side * ((row.high if side > 0 else row.low) or 0))
+    percent = 100 * side * share
+    return f"{percent:,.0f}%" if percent >= 100 else f"{amount(percent, digits=2 if percent < 10 else 3)}%"
 
 
 def from_to(row: MetricResult | LabelEffect) -> str:

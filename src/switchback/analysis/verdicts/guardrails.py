@@ -4,7 +4,8 @@ from msgspec.structs import replace
 
 from switchback.analysis.checks.data_loss import FLEET_CHECKS
 from switchback.analysis.report import SHIPPABLE, Check, Conclusion, MetricResult, Verdict
-from switchback.analysis.verdicts.headline import amount, cause_of, change_of, worst_case_of
+from switchback.analysis.verdicts.amounts import size_of
+from switchback.analysis.verdicts.headline import cause_of, change_of, worst_case_of
 from switchback.analysis.verdicts.losses import explanations
 from switchback.analysis.verdicts.rule import guard_of, harm, harm_margin_of, tail_harm
 
@@ -20,7 +21,7 @@ def as_guardrail(row: MetricResult, primary: MetricResult, final: bool) -> Metri
     in_tail = tail_harm(row) and primary.verdict != "withheld" and harm(primary.short_blocks, primary)[0] <= 0
     stands = row.verdict == "worse" or in_tail or row.metric != primary.metric
     if guard == "harmed" and stands and not explanations(row.checks):
-        reason = f"It is surely worse by more than the margin of {amount(margin, row.unit)}."
+        reason = f"It is surely worse by more than the margin of {size_of(row, margin)}."
         doubts = [check.finding for check in row.checks if check.status == "failed"]
         if harm(row.interval, row)[0] <= margin and not tail_harm(row):
             row = row.showing(row.likeliest if harm(row.likeliest, row)[0] > margin else row.short_blocks)
@@ -65,7 +66,7 @@ def _harm_of(row: MetricResult) -> str:
 
 def _doubt(row: MetricResult, primary: MetricResult, running: bool) -> Conclusion | None:
     """What this guardrail makes of a verdict for shipping, if it stands in the way of one."""
-    name, limit = f"the guardrail {row.name}", amount(row.tolerated or 0, row.unit)
+    name, limit = f"the guardrail {row.name}", size_of(row, row.tolerated or 0)
     reasons = (f"On {name}: {' '.join(row.reasons)}",)
     if row.metric != primary.metric and any(check.status == "failed" for check in row.checks):
         return Conclusion("withheld", f"{name} cannot be trusted: {cause_of(row)}", reasons, row.next_steps)
@@ -77,7 +78,7 @@ def _doubt(row: MetricResult, primary: MetricResult, running: bool) -> Conclusio
         return Conclusion(verdict, f"{name} has {lack}", reasons, row.next_steps)
     if row.guard == "coarse":
         reason = (
-            f"The buckets behind {name} hide {amount(row.resolution or 0, row.unit)}, so no run can rule out "
+            f"The buckets behind {name} hide {size_of(row, row.resolution or 0)}, so no run can rule out "
             f"harm of {limit}."
         )
         remedy = f"Give {row.metric} finer buckets or a wider `margin`, or leave out that quantile."
@@ -95,8 +96,11 @@ def _doubt(row: MetricResult, primary: MetricResult, running: bool) -> Conclusio
         reason = f"Control has {name} at 0, so any share of that is 0, and no run can rule out a harm of 0."
         remedy = f"Give {row.metric} a `margin` in its own units."
         return Conclusion("undecided", f"{name} has a margin of 0", (reason,), (remedy,), remedy)
-    most = amount(harm(row.launch, row)[1], row.unit)
-    reason = f"A launch could {worst_case_of(row)}. That is {most}, and a verdict must rule out {limit}."
+    most = size_of(row, harm(row.launch, row)[1])
+    reason = f"A launch could make {row.name} worse by {most}, and a verdict must rule out {limit}."
+    if row.margin is not None and (row.tolerated or 0) > row.margin:
+        default = size_of(row, row.margin)
+        reason += f" That is the default margin of {default}, with room for noise, since the file gives none."
     if harm(row.launch, row)[1] <= (row.tolerated or 0):
         reason = f"Treatment seems to {change_of(row, ('lower', 'raise'))}, which is too early to be sure of."
     step = f"If that much harm would not matter, give {row.metric} a wider `margin` in a new experiment."

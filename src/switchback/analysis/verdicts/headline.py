@@ -13,7 +13,7 @@ from switchback.analysis.report import (
     Results,
 )
 from switchback.analysis.verdicts.amounts import amount as amount
-from switchback.analysis.verdicts.amounts import from_to
+from switchback.analysis.verdicts.amounts import as_shown, from_to, most_harm, size_of
 from switchback.analysis.verdicts.rule import harm
 from switchback.schedule.durations import format_duration
 
@@ -39,7 +39,7 @@ _CAUSES = {
     "previous_arm": _CARRY_OVER,
     "long_holds": _CARRY_OVER,
     "shared": "it may also act through something that the clusters share",
-    "minutes": "its effect may differ in the minutes that the washout drops",
+    "minutes": "its effect may differ during the washout",
     "launch": "that is only the short-run effect",
     "rare_harm": "rare harm, such as a stall, may not have come yet",
 }
@@ -64,7 +64,7 @@ def headline_of(results: Results, cause: str, remedy: str) -> str:
     though = worse and f", though it {worse}"
     wait = (KEEP_RUNNING if results.running else "Do not ship yet.") if results.longest_hold_left_us else ""
     if results.verdict == "no_difference":
-        margin, so_far = amount(primary.margin or 0, primary.unit), wait and " so far"
+        margin, so_far = size_of(primary, primary.margin or 0), wait and " so far"
         moves = f"treatment moves {primary.name} by less than {margin}{though}"
         action = wait or "Choose on other grounds."
         return f"{action} There is no difference that matters{so_far}: {moves}. {_reach(results)}"
@@ -78,8 +78,10 @@ def _reach(results: Results) -> str:
     """What a verdict for shipping covers, and the harm that it leaves open."""
     guardrails = results.metrics[1:]
     covers = f"That covers {format_duration(results.covers_us or 0)} on treatment"
-    if left_open := [worst_case_of(row) for row in guardrails if row.guard != "safe"]:
-        covers += f". A launch could still {', or '.join(left_open)}"
+    if unsafe := [row for row in guardrails if row.guard != "safe"]:
+        if left_open := [worst_case_of(row) for row in unsafe if not _was_always_zero(row)]:
+            covers += f". A launch could still {', or '.join(left_open)}"
+        covers += "".join(f". {_zero_so_far(row)}" for row in unsafe if _was_always_zero(row))
     elif not all(row.inferred for row in guardrails):
         other = "other " * any(row.inferred for row in guardrails)
         covers += f", and every {other}guardrail is within its margin"
@@ -93,12 +95,23 @@ def _reach(results: Results) -> str:
     return f"{covers}. Slower harm will have been tested in {left}, when the longest hold ends.{unseen}"
 
 
+def _was_always_zero(row: MetricResult) -> bool:
+    return row.better == "lower" and row.control == row.effect == 0 and row.launch.high is not None
+
+
+def _zero_so_far(row: MetricResult) -> str:
+    most = row.launch.high or 0
+    level = f"a rate over {amount(100 * most)}%" if row.is_share else f"more than {amount(most, row.unit)}"
+    return f"Both arms had {row.name} at 0, which rules out {level}"
+
+
 def worst_case_of(row: MetricResult, interval: Interval | None = None) -> str:
     """Such as `raise error by 9.1%`. It is the end of the launch's bound, unless told otherwise."""
-    row, verb = row.showing(interval or row.launch), "raise" if row.better == "lower" else "lower"
-    if row.relative.high is None:
-        return f"{verb} {row.name} by {amount(harm(row.interval, row)[1], row.unit, digits=2)}"
-    return f"{verb} {row.name} by {amount(100 * harm(row.relative, row)[1], digits=2)}%"
+    row, verb = (
+        row.showing(interval) if interval else as_shown(row),
+        "raise" if row.better == "lower" else "lower",
+    )
+    return f"{verb} {row.name} by {most_harm(row)}"
 
 
 def cause_of(row: MetricResult) -> str:
@@ -108,6 +121,8 @@ def cause_of(row: MetricResult) -> str:
             if check.status == status:
                 first_sentence = check.finding.partition(". ")[0].removesuffix(".")
                 cause = _CAUSES.get(check.name, "").format(row.metric)
+                if cause == _CARRY_OVER and status == "suspect":
+                    return "the effect may not have settled when it was measured"
                 return cause or first_sentence[0].lower() + first_sentence[1:]
     return ""
 

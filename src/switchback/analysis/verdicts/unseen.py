@@ -28,7 +28,7 @@ _HANG_UPS = "requests that callers gave up on or an outer layer failed, since th
 _UNTESTED = {
     "carry_over": "carry-over after the washout",
     "long_holds": "carry-over that outlasts a block",
-    "minutes": "another effect in the minutes that the washout drops",
+    "minutes": "another effect during the washout",
     "silent_holds": "a hang in a hold on treatment, where a silence passed for one like control's",
 }
 """For the primary metric's checks that could not tell."""

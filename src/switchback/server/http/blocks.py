@@ -22,6 +22,7 @@ from switchback.log.chain import Head
 from switchback.schedule.rules import SETTLES_WITHIN_RANGE_US, check_range, suggestion
 from switchback.schedule.versions import History
 from switchback.schedule.views import Summary
+from switchback.schedule.withdrawn import withdrawn_in
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.http.base import caller
 from switchback.server.http.routes import get
@@ -35,7 +36,7 @@ from switchback.server.results.verdicts import beside
 from switchback.server.scans.pool import ScanPool
 from switchback.server.scans.scan import Scan
 from switchback.service.openapi import Media
-from switchback.wording.states import headline_in, phase_of
+from switchback.wording.states import phase_of, results_in
 from switchback.wording.verdicts import pairs_set_aside
 
 T = TypeVar("T")
@@ -117,7 +118,7 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
         found = await patiently(reader.analyze(history, analysis, others, hidden, keep=stored))
         found = await patiently(with_ranking(found, reader, history))
         phase = phase_of(Summary.of(history, catalog.known_now().middle_us), not found.running)
-        return msgspec.structs.replace(found, headline=headline_in(phase, found.headline))
+        return results_in(phase, found)
 
     async def by_label(request: web.Request) -> list[Breakdown]:
         """For each of the experiment's labels, the effects by value."""
@@ -199,7 +200,12 @@ async def story_of(
     story = story or await patiently(_unsealed_story(catalog, reader, owners, history, cluster, block))
     seal = story.seal and with_names(story.seal, history)
     return msgspec.structs.replace(
-        story, seal=seal, after_halt=story.end_us > (history.halted_us or story.end_us)
+        story,
+        seal=seal,
+        after_halt=story.end_us > (history.halted_us or story.end_us),
+        withdrawn=withdrawn_in(
+            history, cluster, block, now.middle_us if (now := catalog.now()) else story.end_us
+        ),
     )
 
 

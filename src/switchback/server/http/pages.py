@@ -41,15 +41,19 @@ def routes(
     def now_us() -> int:
         return catalog.known_now().middle_us
 
-    async def attention_to(history: History, all_sealed: bool, scope: Scope) -> list[Concern]:
-        """What holds it up. Its verdict speaks for itself."""
+    async def attention_to(history: History, all_sealed: bool, scope: Scope) -> tuple[list[Concern], str]:
+        """What holds it up, and what is back on control. Its verdict speaks for itself."""
         is_over = all_sealed or history.halted_us is not None
         status = (await survey.look([], [] if is_over else [history], scope, quick=True)).status
+        if any(history.name in c.experiments for c in filter(concerns.is_exposure, status.attention)):
+            # A quick look may be older than the receipts on which `halt` has just exited with 0.
+            status = (await survey.look([], [] if is_over else [history], scope)).status
         found = [
             c for c in status.attention if history.name in c.experiments or (c.holds_up_all and not is_over)
         ]
         found = [each for each in found if each.kind != "verdict"]  # Its standing tells of a pause.
-        return found if is_over else [*found, *concerns.of_busy(status.servers)]
+        receipts = "".join(each.receipts for each in status.experiments if each.name == history.name)
+        return found if is_over else [*found, *concerns.of_busy(status.servers)], receipts
 
     async def standing(request: web.Request) -> Standing:
         """Where the experiment stands, and what holds it up."""
@@ -57,8 +61,8 @@ def routes(
         summary = Summary.of(history, now_us())
         all_sealed = summary.state == "finished" and (await patiently(basis_of(history, reader))).all_sealed
         phase = states.phase_of(summary, all_sealed)
-        attention = await attention_to(history, all_sealed, caller(request).scope)
-        return Standing(phase, states.standing(summary, phase), attention)
+        attention, receipts = await attention_to(history, all_sealed, caller(request).scope)
+        return Standing(phase, states.standing(summary, phase, receipts), attention)
 
     async def overview_of(request: web.Request) -> Overview:
         """The results, past looks, the grid of blocks and the history."""
@@ -66,12 +70,14 @@ def routes(
         others, hidden = beside(history, catalog, [caller(request).scope])
         found = await patiently(reader.analyze(history, findings, others, hidden))
         found = replace(found, results=await patiently(with_ranking(found.results, reader, history)))
-        seals, attention, done = await asyncio.gather(
+        seals, (attention, receipts), done = await asyncio.gather(
             patiently(reader.seals(history.name, history.clusters())),
             attention_to(history, not found.results.running, caller(request).scope),
             events(meta, catalog, history, admin=False),
         )
-        return await asyncio.to_thread(overview, found, history, now_us(), seals.late, attention, done)
+        return await asyncio.to_thread(
+            overview, found, history, now_us(), seals.late, attention, done, receipts
+        )
 
     @open_to_teams
     async def experiments(request: web.Request) -> web.Response:

@@ -34,6 +34,8 @@ _BETWEEN_ARMS = (
     CACHE_UNCONFIRMED,
 )
 _WITHDRAWN = stamp.Status.HALTED.label, stamp.Status.SUSPENDED.label
+_STOPPED = "suspended", "paused", "halted", "restored"
+"""Such an experiment's last flip would pass for the arm that it serves."""
 
 
 class Flip(msgspec.Struct, frozen=True):
@@ -100,7 +102,8 @@ def fleet_view(
     reports = of_working_servers(reports)
     rosters = roster_summaries(roster for report in reports for roster in report.rosters)
     away = [(roster.cluster, node) for roster in rosters for node in roster.longest_away]
-    flips = [flip for run in runs for flip in list(_flips(run))[-1:]]
+    stopped = {each.name for each in status.experiments if each.phase in _STOPPED}
+    flips = [flip for run in runs for flip in list(_flips(run))[-1:] if flip.experiment not in stopped]
     return FleetView(
         now_us=status.now_us or 0,
         servers=status.servers,
@@ -156,6 +159,8 @@ def _flips(run: Sequence[Seal]) -> Iterator[Flip]:
         total = sum(
             sum(row[part]) for seal, part in parts for row in (seal.confirmed, *seal.excluded.values())
         )
+        if any(sum(seal.excluded.get(why, ())[part]) for seal, part in parts for why in _WITHDRAWN):
+            continue  # Treatment was withdrawn, so the schedule's flip may not have happened.
         if total and before.plan.arm != (plan := after.plan).arm:
             time_us = (plan.end_us - plan.start_us) * between / total
             yield Flip(plan.experiment, after.cluster, plan.block, plan.arm.label, between, time_us)

@@ -13,6 +13,7 @@ from switchback.schedule.versions import History
 from switchback.server.results.by_cluster import RosterSummary
 from switchback.wording import concerns
 from switchback.wording.format import listed, span
+from switchback.wording.states import is_dead
 
 BEHIND_US = 3 * timing.BATCH_INTERVAL_US
 """A node is behind if its watermark is older than this."""
@@ -32,7 +33,13 @@ def with_overdue(histories: Histories, waiting: Sequence[WaitingBlock], now_us: 
         late_us = now_us - block.end_us - timing.seal_delay_us(history.experiment.block_us)
         return late_us > (timing.SEAL_COMMIT_US if block.waiting_for else BEHIND_US)
 
-    return [replace(block, overdue=overdue(block)) for block in waiting]
+    def later(block: WaitingBlock) -> int:
+        """Nor do those after a halt count as held up."""
+        if (history := histories.get(block.experiment)) is None or history.halted_us is None:
+            return block.later
+        return max(0, min(block.later, history.experiment.block_at(history.halted_us) - block.block - 1))
+
+    return [replace(block, overdue=overdue(block), later=later(block)) for block in waiting]
 
 
 def of_silence(
@@ -60,7 +67,7 @@ def _of_dead_cluster(roster: RosterSummary, covering: Sequence[History]) -> Conc
     node, names = roster.liveliest, sorted(history.name for history in covering)
     if not node or node.connected:
         return None
-    if not (node.marked or concerns.is_dead(node) or node.silent_us > _missing_after_us(covering)):
+    if not (node.marked or is_dead(node) or node.silent_us > _missing_after_us(covering)):
         return None
     text = (
         f"{roster.cluster} has no live node: the last was heard {span(node.silent_us)} ago. Restart its "

@@ -12,6 +12,7 @@ from switchback.schedule.versions import History
 from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.results import nodes
+from switchback.server.results.all_clear import receipts_of
 from switchback.server.results.blindness import of_blindness
 from switchback.server.results.by_cluster import roster_summaries, waiting_blocks
 from switchback.server.results.denials import lasting, of_denials
@@ -64,7 +65,10 @@ def status_of(
         histories = catalog.histories
         waiting = nodes.with_overdue(histories, waiting, now_us)
         notes[:0] = nodes.of_empty_clusters(histories, served, {roster.cluster for roster in rosters}, now_us)
-        experiments = [_experiment(one, waiting, now_us) for one in histories.values()]
+        experiments = [
+            _experiment(one, waiting, now_us, receipts_of(catalog, one, reports, now_us))
+            for one in histories.values()
+        ]
         denials = lasting([denial for report in reports for denial in report.denials])
         denied = {denial.cluster for denial in denials}  # Their nodes are not silent, and must not be marked.
         blocks = [block for block in waiting if block.cluster not in denied]
@@ -84,7 +88,7 @@ def status_of(
         problems=list(map(concerns.sentence, problems)),
         notes=list(map(concerns.sentence, notes)),
         disk=disk,
-        attention=sorted(attention, key=lambda concern: not concern.urgent),
+        attention=concerns.worst_first(attention),
     )
 
 
@@ -93,7 +97,9 @@ def of_working_servers(reports: Sequence[SelfReport]) -> list[SelfReport]:
     return [report for report in reports if report.server.works]
 
 
-def _experiment(history: History, waiting: list[WaitingBlock], now_us: int) -> ExperimentStatus:
+def _experiment(
+    history: History, waiting: list[WaitingBlock], now_us: int, receipts: str
+) -> ExperimentStatus:
     summary, clusters = Summary.of(history, now_us), history.clusters()
     phase = states.phase_of(summary, all(block.experiment != history.name for block in waiting))
     return ExperimentStatus(
@@ -104,6 +110,7 @@ def _experiment(history: History, waiting: list[WaitingBlock], now_us: int) -> E
         ended_blocks=max(0, min(history.blocks, history.experiment.block_at(now_us))),
         phase=phase,
         progress=states.progress(summary, phase),
+        receipts=receipts,
     )
 
 

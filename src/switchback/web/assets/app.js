@@ -7,7 +7,7 @@
   const SLOW_MS = 5000;
   const TIMEOUT_MS = 20_000;
   const [main, nav, form, problem] = ["main", "nav", "#sign-in", "#problem"].map((s) => document.querySelector(s));
-  const listView = { search: "", order: "rank" };
+  const listView = { search: "", order: "rank", only: "" };
   const tabs = new BroadcastChannel("token");
   let loading, timer, shownPath, shownAt;
 
@@ -106,8 +106,11 @@
       const tags = [row.dataset.name, row.dataset.clusters, ...[...row.querySelectorAll(".badge")].map((badge) => badge.textContent)];
       const tagged = phrase.split(" ").every((word) => tags.join(" ").toLowerCase().includes(word));
       row.hidden = !tagged && !row.querySelector("p").textContent.toLowerCase().includes(phrase);
+      row.hidden ||= Boolean(listView.only) && !("troubled" in row.dataset);
     }
     list.replaceChildren(...rows);
+    // What was searched for comes right under the box.
+    root.querySelector("#attention")?.toggleAttribute("hidden", Boolean(phrase || listView.only));
     root.querySelector("#no-match").hidden = rows.some((row) => !row.hidden);
   }
 

@@ -13,9 +13,9 @@
     { name: "sealed, with a node missing", key: "node missing", alpha: 1, mark: "missing" },
     { name: "lost", alpha: 1, mark: "lost" },
     { name: "sealed, with a node missing and late measurements", key: "missing and late", alpha: 1, mark: "both" },
-    { name: "after the halt", alpha: 0.12 },
+    { name: "after the halt", alpha: 0.3, withdrawn: true },
     { name: "sealed, with no node", key: "no node", alpha: 0.22, mark: "empty" },
-    { name: "suspended: it ran control for a time, because of harm", key: "suspended", alpha: 0.35, mark: "paused" },
+    { name: "suspended or paused, so it ran control for a time", key: "suspended or paused", alpha: 1, mark: "paused", withdrawn: true },
   ];
   const SEALED = 3;
   const A = "a".charCodeAt(0);
@@ -30,6 +30,9 @@
   const places = new Map(); // By experiment, so that a refresh or a visit to a block keeps the view.
   const dark = matchMedia("(prefers-color-scheme: dark)");
   const clamp = (value, low, high) => Math.max(low, Math.min(high, value));
+
+  // A block whose treatment was withdrawn takes control's colour.
+  const served = (code) => ARMS[STATES[code >> 1].withdrawn ? 0 : code & 1];
 
   function add(parent, tag, className = "", fields = {}) {
     return parent.appendChild(Object.assign(document.createElement(tag), { className }, fields));
@@ -133,7 +136,7 @@
       for (let code = 0; code < codes; code++) {
         const { alpha, mark } = STATES[code >> 1];
         palette.globalAlpha = mark ? 1 : alpha;
-        palette.fillStyle = this.colours[mark ?? ARMS[code & 1]];
+        palette.fillStyle = this.colours[mark ?? served(code)];
         palette.fillRect(code, 0, 1, 1);
       }
       const inks = new Uint32Array(palette.getImageData(0, 0, codes, 1).data.buffer);
@@ -150,7 +153,7 @@
         }
       });
       this.dots = marked.map((cells, state) => (counts[state] <= MAX_DOTS ? cells : []));
-      for (const seeker of this.seekers) seeker.hidden = !STATES.some(({ mark }, state) => mark && counts[state]);
+      for (const seeker of this.seekers) seeker.hidden = !STATES.some((_, state) => this.isTrouble(state) && counts[state]);
       this.bitmap = new OffscreenCanvas(image.width, image.height);
       this.bitmap.getContext("2d").putImageData(image, 0, 0);
 
@@ -217,7 +220,7 @@
     cell(pen, code, x, y, width, height) {
       const { alpha, mark } = STATES[code >> 1];
       pen.globalAlpha = alpha;
-      pen.fillStyle = this.colours[ARMS[code & 1]];
+      pen.fillStyle = this.colours[served(code)];
       pen.fillRect(x, y, width, height);
       pen.globalAlpha = 1;
       if (!mark) return;
@@ -358,7 +361,8 @@
       const [code, block] = [this.code(cell), this.first + cell.column];
       const start = new Date((Number(this.dataset.startUs) + block * this.dataset.blockUs) / 1000);
       const arm = this.candidateNames?.[this.candidates[cell.row][cell.column]] ?? ARMS[code & 1];
-      const what = code < 0 ? "not in the experiment" : `${arm}, ${STATES[code >> 1].name}`;
+      const planned = code > 0 && code & 1 && STATES[code >> 1].withdrawn ? "scheduled for " : "";
+      const what = code < 0 ? "not in the experiment" : `${planned}${arm}, ${STATES[code >> 1].name}`;
       const why = this.leftOut.find(([from, end]) => from <= block && block < end)?.[2];
       return `${this.clusters[cell.row]}, block ${block}: ${what}${why ? `, left out (${why})` : ""} · ${start.toISOString().slice(0, 19).replace("T", " ")} UTC`;
     }
@@ -392,6 +396,12 @@
       scrollBy(0, y - clamp(y, this.readout.parentNode.offsetHeight + 60, innerHeight - this.height - 20));
     }
 
+    // Every block waits a moment for its seal.
+    isTrouble(state) {
+      const mark = STATES[state]?.mark;
+      return mark === "waiting" ? "overdue" in this.dataset : Boolean(mark);
+    }
+
     // To where the next patch of trouble begins, in order of time. A step of -1 goes back.
     seek(step) {
       const [rows, cursor] = [this.rows.length, this.place.cursor];
@@ -402,7 +412,7 @@
         const [row, column] = [at % rows, Math.floor(at / rows)];
         const own = state(row, column);
         const goesOn = own === state(row, column - 1) || (own === state(row - 1, column) && own !== state(row - 1, column - 1));
-        if (STATES[own]?.mark && !goesOn) return this.moveTo({ row, column });
+        if (this.isTrouble(own) && !goesOn) return this.moveTo({ row, column });
       }
     }
 
