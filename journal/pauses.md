@@ -74,3 +74,10 @@ must run for 24 days. That errs on the safe side, and Alertmanager should get on
 
 Alertmanager 0.25.0 with the manual's receiver paused three nodes 34 ms after the alert, and its repeats did not undo a `resume`. With two of three servers killed, the third paused all nodes and exited with 1.
 It was then killed too, and the pause was committed after the restart. The simulation passed 150 seeds with `--pauses`, in which 408 of 517 pauses were confirmed.
+
+## What a new user found
+
+A cluster with 1.4% of the traffic, which treatment slowed by 3 s, was paused for the whole run, and the run shipped. Its share was too small for most pairs to be left out,
+and one spell passed for an incident. Now nothing ships if any cluster was paused for over half of the run.
+
+A team's `pause` exited with 0 while the same experiment went on in another team's cluster. It now says so, and exits with 1.

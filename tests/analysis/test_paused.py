@@ -46,3 +46,13 @@ def test_a_few_pauses_are_named_and_more_hold_the_verdict_up(arm, count, blocks,
 def test_pausing_the_worst_hours_ships_nothing(kind):
     (case,) = (each for each in CASES if each.name == f"pauses/{kind}/14d-settles")
     assert case.figures(range(10))[0].outcome == "pass"
+
+
+@pytest.mark.parametrize(("share", "verdict"), [(0.2, "better"), (0.6, "undecided"), (1, "undecided")])
+def test_nothing_ships_if_one_cluster_was_paused_for_most_of_the_run(share, verdict):
+    plan = replace(experiment(4, 100, hold_us=0), settles_within_us=0)
+    cluster, until_us = max(plan.weights), plan.start_of(round(share * plan.blocks))
+    pause = Pause(id="a", from_us=plan.start_us, until_us=until_us, clusters=(cluster,))
+    history = replace(History.begin(plan), horizon=plan.blocks, pauses=(pause,))
+    found = results(estimator.panel_of(list(seals(plan))), history)
+    assert found.verdict == verdict and (cluster in found.headline) == (verdict != "better")

@@ -86,6 +86,9 @@ def test_a_team_sees_and_changes_nothing_of_anothers(one_server, cli, tmp_path):
             for name in "hidden", "hidden-unborn", "shared":
                 said = as_team(*command, file_of(tmp_path, name, "a-1"), check=False).stderr
                 assert " ".join(said.split()).endswith(f": {name} is taken. Choose a new name."), said
+        done = as_team("pause", "shared", check=False)
+        assert done.returncode == 1 and "does not cover" in done.stderr and "hidden" not in done.stderr
+        as_team("pause", "shared", "--cluster", "a-*")
         as_team("halt", "shared", "--reason", "it hurts <us>")
     states = {
         each["name"]: (each["state"], each["version"]) for each in json.loads(cli("list", "--json").stdout)

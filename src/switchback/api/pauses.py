@@ -29,6 +29,8 @@ class Paused(msgspec.Struct, frozen=True):
     """All that it concerns. One that is halted or over needs no pause, but may still owe receipts."""
     costs: dict[str, str] = {}
     """By experiment, a sentence."""
+    beyond_token: list[str] = []
+    """The experiments that go on in clusters which were asked for, but which the token does not cover."""
 
 
 class PartialPause(msgspec.Struct, frozen=True):
@@ -40,6 +42,7 @@ class PartialPause(msgspec.Struct, frozen=True):
     """This server stops their nodes that reach it, and commits the pause when it has a quorum."""
     synced: bool = False
     """The pause is on its disk."""
+    beyond_token: list[str] = []
 
 
 class ResumeRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -57,7 +57,8 @@ def pause(
         answers = {server: decode_answer(answer, PartialPause) for server, answer in error.answers.items()}
         if not (holding := {server: answer for server, answer in answers.items() if answer.pause}):
             raise UnavailableError(f"{error}\n{NODE_SWITCH}") from error
-        paused = Paused(next(iter(holding.values())).pause, [])
+        beyond = sorted({each for answer in holding.values() for each in answer.beyond_token})
+        paused = Paused(next(iter(holding.values())).pause, [], beyond_token=beyond)
         names = sorted({each for answer in holding.values() for each in answer.experiments})
         lines = [f"{server}: {answer.error}" for server, answer in holding.items()]
         note(itemized(f"The pause of {listed(names)} is not committed yet.", lines))
@@ -69,6 +70,10 @@ def pause(
     if as_json:
         print_json(msgspec.structs.asdict(paused) | {"servers": holding, "exposures": exposures})
     stuck = [f"{name}: {each.text}" for name, its in exposures.items() for each in its]
+    stuck += [
+        f"{each}: It goes on in clusters that this credential does not cover. Ask an admin, or `halt` it."
+        for each in paused.beyond_token
+    ]
     if holding and not any(each.synced for each in holding.values()):
         stuck.append("No server could write the pause to its disk, so a restart would end it.")
     if stuck:

@@ -7,6 +7,7 @@ But harm that a pause prevented is in no number, and people pause when things ar
 2. A few spells without treatment pass for incidents. Pauses that overlap make one spell.
 3. Nothing ships if more than a few began under treatment, as they would if it were their cause.
 4. Nor does it if there are more than a few in all, and they cover much of the run.
+5. Nor if any cluster was paused for most of the run. A launch would reach that cluster too, however small.
 """
 
 from switchback.analysis.report import Results
@@ -15,8 +16,10 @@ from switchback.clock import SECOND_US
 from switchback.schedule.durations import format_duration
 from switchback.schedule.grants import Schedule
 from switchback.schedule.pause_costs import pause_notes, takes_treatment
+from switchback.schedule.pauses import Pause
 from switchback.schedule.versions import History
-from switchback.spans import common, length, union
+from switchback.spans import Span, Spans, common, length, union
+from switchback.wording.format import listed
 
 FEW_SPELLS = 3
 """As many as can be set aside."""
@@ -31,12 +34,25 @@ def check_pauses(found: Results, history: History) -> Finding:
     grid, seals, schedule = history.experiment, found.seals, Schedule(history)
     judged = (grid.start_of(seals.first_block), grid.start_of(seals.last_block + 1)) if seals else (0, 0)
     taking = [each for each in pauses if takes_treatment(schedule, each, judged)]
-    spells = common(union((each.from_us, each.until_us or judged[1]) for each in taking), (judged,))
+    spells = _spells(taking, judged)
     begun = sum(any(takes_treatment(schedule, each, (us, us + 1)) for each in taking) for us, _ in spells)
     judged_us, paused = judged[1] - judged[0], format_duration(-(-length(spells) // SECOND_US) * SECOND_US)
     few = max(FEW_SPELLS, judged_us // ONE_SPELL_IN_US)
     remark = "It is paused now." * (found.running and any(each.until_us is None for each in pauses))
     notes = tuple(pause_notes(history, judged[1]))
+    if untried := [
+        cluster
+        for cluster in sorted(schedule.end_blocks)
+        if 2 * length(_spells([each for each in taking if each.covers(cluster)], judged)) > judged_us
+    ]:
+        return Finding(
+            objection="delays",
+            cause=f"treatment was paused on {listed(untried)} for most of the run",
+            remark=remark,
+            reasons=("Too little shows what treatment does there.",),
+            next_steps=("Resume it and let it run for longer, or run a new experiment.",),
+            notes=notes,
+        )
     if begun <= few and (len(spells) <= few or length(spells) <= MOST_PAUSED * judged_us):
         unseen = (f"harm in the {paused} for which it was paused",) * bool(spells)
         return Finding(unseen=unseen, remark=remark, notes=notes)
@@ -53,3 +69,7 @@ def check_pauses(found: Results, history: History) -> Finding:
         next_steps=("Find out whether treatment caused what it was paused for.", longer),
         notes=notes,
     )
+
+
+def _spells(pauses: list[Pause], within: Span) -> Spans:
+    return common(union((each.from_us, each.until_us or within[1]) for each in pauses), (within,))

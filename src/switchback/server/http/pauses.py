@@ -75,6 +75,14 @@ def routes(
         begin(disk.save())
         return found
 
+    def beyond_token(found: dict[str, str], pause: Pause, scope: Scope) -> list[str]:
+        known = halts.last_read.experiments
+        return sorted(
+            name
+            for name, stop in found.items()
+            if stop and any(pause.covers(each) and not scope.covers(each) for each in known[name].clusters)
+        )
+
     async def take(by: Credential, name: str, body: PauseRequest) -> Paused | PartialPause:
         """For the experiment of that name, or with none for all."""
         check_patterns(body.clusters)
@@ -102,7 +110,9 @@ def routes(
             if not found:
                 raise
             text = f"It holds on this server, which commits it when it can. {error}"
-            return PartialPause(text, pause.id, sorted(found), await disk.save())
+            return PartialPause(
+                text, pause.id, sorted(found), await disk.save(), beyond_token(found, pause, by.scope)
+            )
         seen, now_us = catalog.within(by.scope, shared=True), catalog.known_now().middle_us
         histories = [seen.history(name)] if name and not body.clusters else list(map(seen.history, found))
         if name and not histories:
@@ -117,7 +127,8 @@ def routes(
             for own in history.paused(now_us)
             if own.id == pause.id
         }
-        return Paused(pause.id, [Summary.of(each, now_us) for each in histories], costs)
+        summaries = [Summary.of(each, now_us) for each in histories]
+        return Paused(pause.id, summaries, costs, beyond_token(found, pause, by.scope))
 
     @stops_treatment
     async def pause(request: web.Request, body: PauseRequest) -> Paused | PartialPause:
