@@ -50,9 +50,7 @@ def test_the_worst_case_in_the_first_line_is_the_end_of_the_tables_interval():
     ours = experiment(1, primary="failed", metrics={"failed": Metric("lower")})
     sealed = recorded(ours, lambda random, _: {"failed": random.random((13, 100)) < 0.005})
     found = answer(sealed, History.begin(ours))
-    assert (
-        f"could raise failed by {amount(100 * found.metrics[0].relative.high, digits=2)}%" in found.headline
-    )
+    assert f"could raise failed by {amount(100 * found.metrics[0].relative.high)}%" in found.headline
 
 
 @pytest.mark.parametrize("halted", [False, True])
