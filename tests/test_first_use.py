@@ -20,7 +20,7 @@ EVICTION = Path(__file__).parent / "schedule/eviction.toml"
     ("arguments", "message"),
     [
         (["reslts", "e"], "Did you mean `results`?"),
-        (["stop", "e"], "Did you mean `halt` or `down`?"),
+        (["stop", "e"], "Did you mean `halt` or `pause` or `down`?"),
         (["status", "--config", "client.toml"], "switchback --config FILE status"),
         (["status", "--jsno"], "--json"),
         (["--config", EVICTION.parent, "status"], "Is a directory. Name the client.toml"),

@@ -18,7 +18,7 @@ def test_it_tries_the_others_and_else_keeps_the_files_and_fails(tmp_path, monkey
         yield msgspec.json.encode(Chunk("raw", server.encode()))
         yield msgspec.json.encode(Exported("c", 1, 1, 0, unread="no copy" if server == "damaged" else None))
 
-    config = SimpleNamespace(api=["damaged", second])
+    config = SimpleNamespace(api=["damaged", second], ingest=[], regions_by_address={})
     client = SimpleNamespace(config=config, patience_s=0, get=lambda *_, **__: ["c"], lines=lines)
     monkeypatch.setattr(scanner, "Client", lambda: client)
     with pytest.raises(UnavailableError, match="c: no copy") if second == "damaged" else nullcontext():

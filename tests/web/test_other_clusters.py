@@ -41,7 +41,7 @@ def test_a_withheld_run_says_why_it_has_no_breakdown():
 
 
 def test_a_team_is_not_told_that_an_experiment_it_may_not_see_was_lost_in_a_restore():
-    catalog = Mock(histories={}, restoration=Mock(at_us=0))
+    catalog = Mock(histories={}, restoration=Mock(opening=0))
     catalog.now.return_value = SimpleNamespace(low_us=PLAN.start_us)
     waiting = [Unconfirmed("app-1", name, 0, True, "") for name in ("shared", "lost")]
     report = SelfReport(
