@@ -237,6 +237,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Count only sources that say who they are](sources-say-who-they-are.md)
 - [A central store goes through the meter of any source](central-through-the-meter.md)
 - [Apps apply the setting, and series measure them](apps-that-series-measure.md)
+- [Words that agree with their numbers](words-that-agree.md)
 - [A pause is a stop that can be lifted](pauses.md)
 - [Opening `rebuild`, `give-up` and `homes`](copies-of-the-metadata.md)
 
