@@ -66,7 +66,7 @@ def test_a_gauge_is_not_guessed_while_it_is_absent_or_unread():
         bench.scrape(at_s, "memory_bytes 5" * (at_s != 20))
     # As in Prometheus, a value stands until the first scrape that lacks it.
     assert bench.ticks_s["memory"] == [*range(20), *range(30, 40), *range(80, 90)]
-    assert bench.included("memory") == (40, 200) and bench.named("memory") == [(40, 80)]
+    assert bench.included("memory") == (40, 200) and bench.named("memory") == [(10, 30), (40, 80)]
 
 
 @pytest.mark.parametrize(("how", "value"), [("sum", 30), ("mean", 10)])
@@ -214,3 +214,20 @@ def test_ticks_say_how_far_off_their_samples_were_taken():
         bench.scrape(at_s, "memory_bytes 5")
     assert bench.reaches[0] == (us(77), us(86), 5_000_000)
     assert bench.reaches[-1] == (us(97), us(106), 7_000_001), "a block begins with its own first sample"
+
+
+@pytest.mark.parametrize(
+    ("name", "before", "after", "is_named"),
+    [
+        ("jobs", ["{} 5"], [], True),
+        ("jobs", ["{} 0"], [], False),
+        ("jobs", ['{queue="a"} 5', '{queue="b"} 5'], ['{queue="b"} 5'], False),
+        ("kube_pod_info", ['{pod="a"} 1'], [], False),
+    ],
+    ids=["its last series", "at 0", "one of two", "of something else"],
+)
+def test_a_name_that_leaves_a_live_page_is_named(name, before, after, is_named):
+    bench = Bench(gauge("level", name))
+    for at_s in range(0, 50, 10):
+        bench.scrape(at_s, "".join(f"{name}{each}\n" for each in (before if at_s < 20 else after)), -99)
+    assert bench.named("level") == [(10, 40)] * is_named

@@ -27,7 +27,7 @@ class Store:
         self._samples = defaultdict(list)
         for cluster, address in {(each.cluster, each.address) for each in story.processes}:
             its = [each for each in story.of(cluster) if each.address == address]
-            for job in "fares", *["pods"] * its[0].is_doubled:
+            for job in its[0].job, *["pods"] * its[0].is_doubled:
                 self._scrape(its, {"cluster": cluster, "job": job, "instance": address}, story.until_s)
         for cluster in story.clusters:  # It runs beside the store, so it is never late.
             for at_s in range(BEGINS_S, story.until_s, EVERY_S):

@@ -33,12 +33,12 @@ def read(kind, monkeypatch, tmp_path):
 def judge(kind, monkeypatch, tmp_path):
     """Gives the results of a whole experiment, in which treatment halves the errors."""
 
-    def run(story):
+    def run(story, metrics=METRICS):
         processes = tuple(replace(each, arms=ARMS) for each in story.processes)
         story = replace(story, processes=processes, blocks=BLOCKS)
 
         async def main():
-            servers = Ledgers(story, monkeypatch, tmp_path, history_of(METRICS))
+            servers = Ledgers(story, monkeypatch, tmp_path, history_of(metrics))
             await DRIVERS[kind].read(story, servers, monkeypatch)
             return await servers.verdict()
 

@@ -23,7 +23,7 @@ def export(process, at_s, **resource):
         counter(name, (process.from_s, at_s, value)) for name, value in process.counters(at_s).items()
     )
     gauges = (level(name, at_s, value) for name, value in process.gauges(at_s).items())
-    resource |= PYTHON | {"service.name": "fares", "host.name": process.address}
+    resource |= PYTHON | {"service.name": process.job, "host.name": process.address}
     resource |= {"service.instance.id": f"{process.address} {process.from_s}"} if process.says_who else {}
     return json.dumps(request(*counters, *gauges, **resource)).encode()
 

@@ -30,6 +30,10 @@ def page(process, at_s):
     return "".join(f"{line}\n" for line in lines).encode()
 
 
+def labelled(**labels):
+    return frozenset([frozenset(labels.items())])
+
+
 def answer_with(fetch, monkeypatch):
     async def places(url):
         return {(urlsplit(url).hostname, 80, "/metrics", "")}
@@ -59,7 +63,8 @@ async def read(story, servers, monkeypatch):
 
     async def targets(discovery, *_):
         listed = (each for each in story.of(discovery.place) if each.is_listed(now_s()))
-        return {(url := f"http://{host}:80/metrics"): given(url) for each in listed for host in hosts(each)}
+        jobs = {f"http://{host}:80/metrics": each.job for each in listed for host in hosts(each)}
+        return {url: given(url)._replace(listings=labelled(job=job)) for url, job in jobs.items()}
 
     answer_with(fetch, monkeypatch)
     monkeypatch.setattr(Discovery, "targets", targets)

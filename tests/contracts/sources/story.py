@@ -24,6 +24,8 @@ ERROR = SeriesRule(
 )
 QUEUE = SeriesRule("queue", "depth", "", 1.0, None, tick_us=10 * S)
 RULES = ERROR, QUEUE
+SIZE = SeriesRule("size", "sent_total", "served_total", 1.0, None, counter="added")
+"""Of the same requests."""
 
 Span = tuple[float, float]
 
@@ -51,6 +53,9 @@ class Process:
     """It serves on, but what passes its samples along repeats the last, with its old time."""
     renamed_s: float = math.inf
     """From then on its failures have another name."""
+    lacks: tuple[str, ...] = ()
+    """The names that it never shows."""
+    job: str = "fares"
     is_doubled: bool = False
     """It is read twice: at two addresses, through two Collectors, or under two jobs."""
     says_who: bool = True
@@ -92,10 +97,13 @@ class Process:
             for block in blocks
         )
         name = "failed_total" if at_s < self.renamed_s else "faults_total"
-        return {"asked_total": int(self.pace * self.served_s(-math.inf, at_s)), name: int(failed)}
+        asked = int(self.pace * self.served_s(-math.inf, at_s))
+        values = {"asked_total": asked, name: int(failed), "served_total": asked, "sent_total": 9 * asked}
+        values["unread_total"] = asked
+        return {name: value for name, value in values.items() if name not in self.lacks}
 
     def gauges(self, at_s):
-        return {} if _within(at_s, self.lacks_gauge) else {"depth": DEPTH}
+        return {} if _within(at_s, self.lacks_gauge) or "depth" in self.lacks else {"depth": DEPTH}
 
 
 @dataclass(frozen=True)

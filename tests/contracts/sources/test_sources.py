@@ -13,8 +13,19 @@ import pytest
 
 import switchback
 from tests.contracts.sources.drivers import DRIVERS
-from tests.contracts.sources.ledgers import BLOCKS, TREATED
-from tests.contracts.sources.story import BLOCK_S, DEPTH, EVERY_S, FAILING, PACE, Process, Story, fleet
+from tests.contracts.sources.ledgers import BLOCKS, METRICS, TREATED
+from tests.contracts.sources.story import (
+    BLOCK_S,
+    DEPTH,
+    EVERY_S,
+    FAILING,
+    PACE,
+    RULES,
+    SIZE,
+    Process,
+    Story,
+    fleet,
+)
 
 WHEN_S = {"washout": 323, "kept window": 453, "last moments": 594}
 """In block 1."""
@@ -106,19 +117,27 @@ def covers(spans, from_s, to_s):
     return any(start_s <= from_s and to_s <= end_s for start_s, end_s in spans)
 
 
-def test_an_absent_gauge_is_not_filled_in(read, kind):
-    """A page has every series, so one that it lacks has gone. An export may only have left it out."""
+def test_an_absent_gauge_is_not_filled_in(read):
     seen = read(fleet(Process("p", lacks_gauge=((400, 500),))))["a"]
     assert len(seen.values("queue", 1)) == pytest.approx(3 * 24 - 10, abs=1)
     assert set(seen.values("queue", 1)) == {DEPTH}
-    assert covers(seen.named("queue", 1), 410, 490) == (kind in ("sdk", "collector"))
+    assert covers(seen.named("queue", 1), 410, 490)
+    assert not seen.named("queue", 2)
 
 
-def test_a_stale_sample_is_absent_and_named(read, kind):
-    """A store keeps no repeats, so there a stale gauge is one that the page lacks."""
+def test_a_gauge_that_moves_to_a_new_leader_is_not_missing(read, kind):
+    """But an export may only have left it out."""
+    seen = read(Story((Process("p", lacks_gauge=((340, 9000),)), Process("q", lacks_gauge=((-900, 330),)))))[
+        "a"
+    ]
+    assert seen.values("queue", 2) == [DEPTH] * 24
+    assert bool(seen.named("queue", 2)) == (kind in ("sdk", "collector"))
+
+
+def test_a_stale_sample_is_absent_and_named(read):
     seen = read(fleet(Process("p", stale=((400, 560),))))["a"]
     assert len(seen.values("queue", 1)) == pytest.approx(3 * 24 - 16, abs=2)
-    assert covers(seen.named("queue", 1), 420, 550) == (kind != "central")
+    assert covers(seen.named("queue", 1), 420, 550)
     assert covers(seen.named("error", 1), 420, 550)
 
 
@@ -127,6 +146,34 @@ def test_a_renamed_counter_is_not_read_as_zero(read):
     assert len(seen.values("error.unmatched", 2)) == len(seen.values("error", 2))
     assert covers(seen.named("error", 1), 401, 409)
     assert any("No series is named failed_total" in each for each in seen.problems)
+
+
+@pytest.mark.parametrize("name", ["asked_total", "failed_total", "depth"])
+def test_a_name_that_a_deploy_takes_from_one_process_is_named(read, name):
+    seen = read(fleet(Process("new", from_s=100, lacks=(name,)), rules=(*RULES, SIZE)))["a"]
+    assert any(f"It serves requests without {name}" in each for each in seen.problems)
+    assert_counted(fleet(*[Process("new")] * (name == "depth")), seen, blocks=[2, 3])
+    assert covers(seen.named("queue", 2), 661, 880) == (name == "depth")
+
+
+def test_so_is_a_count_of_requests_that_one_process_never_had(read):
+    seen = read(fleet(Process("p", lacks=("asked_total", "failed_total")), rules=(*RULES, SIZE)))["a"]
+    assert any("It serves requests without asked_total" in each for each in seen.problems)
+
+
+@pytest.mark.parametrize(
+    "lacking",
+    [
+        [Process("p", from_s=100, lacks=("asked_total", "failed_total", "depth"), job="search")],
+        [Process("p", from_s=100, lacks=("served_total", "sent_total", "asked_total", "failed_total"))],
+        [Process(f"p{at_s}", from_s=at_s, lacks=("failed_total", "depth")) for at_s in (-900, 100)],
+    ],
+    ids=["another service", "other work", "a name that only some ever had"],
+)
+def test_a_name_is_not_asked_of_a_process_that_is_not_like_those_that_have_it(read, lacking):
+    seen = read(fleet(*lacking, rules=(*RULES, SIZE)))["a"]
+    assert not any("without" in each for each in seen.problems)
+    assert not seen.named("queue", 2) and not seen.named("error", 2)
 
 
 def test_what_is_read_twice_counts_once_or_is_named(read):
@@ -174,3 +221,23 @@ def test_deaths_under_treatment_do_not_ship(judge, fault):
     found = judge(Story((Process("steady"), *(crashing if fault == "crash" else [failing]))))
     assert found.verdict == "withheld", found.headline
     assert "8 under treatment, 0 under control" in " ".join(found.reasons)
+
+
+SIZED = f"""{METRICS}
+size = {{ better = "lower", series = "sent_total", per = "served_total", counter = "added", margin = 1 }}
+"""
+
+
+@pytest.mark.parametrize("lacks", [(), ("served_total", "sent_total"), ("sent_total",)])
+def test_a_guardrail_that_a_deploy_renames_on_one_process_does_not_ship(judge, lacks):
+    """Both arms lack it alike."""
+    found = judge(fleet(Process("new", from_s=400, lacks=lacks)), SIZED)
+    assert found.verdict == ("withheld" if lacks else "better"), found.headline
+    assert ("from whose series size cannot be made" in " ".join(found.reasons)) == bool(lacks)
+
+
+@pytest.mark.parametrize("gauge", ["mean", "sum"])
+def test_a_gauge_that_one_process_lacks_under_treatment_does_not_ship(judge, gauge):
+    spans = tuple((at(block, 5), at(block + 1, 5)) for block in TREATED)
+    found = judge(fleet(Process("p", lacks_gauge=spans)), METRICS.replace('"mean"', f'"{gauge}", margin = 1'))
+    assert found.verdict == "withheld", found.headline

@@ -137,7 +137,8 @@ class Process:
             for metric in self.metrics:
                 spans[metric].append(span)
                 most[metric] = math.inf
-        for metric in self.metrics & spans.keys():
+        lacked = {each.side.rule.metric for each in self.meter.lacked} if self.meter else set()
+        for metric in (self.metrics | lacked) & spans.keys():
             for span in union(spans[metric]):
                 self._lose({metric}, span, now, most[metric])
         counts = Counter[str]()

@@ -48,7 +48,7 @@ def of_page(page: Page, rules: Rules) -> Refusals:
     listed |= {(instance, "") for instance, _ in listed}  # A recording rule may have dropped the job.
     found = Refusals()
     for series, point in page.points + page.levels:
-        if _describes_another(series) or series in page.ups:
+        if describes_another(series) or series in page.ups:
             continue
         if process_of(series, point.end_us):
             found |= {} if target_of(series) in listed else _refuse([series], rules, NOT_FEDERATED)
@@ -57,7 +57,7 @@ def of_page(page: Page, rules: Rules) -> Refusals:
     return found
 
 
-def _describes_another(series: Series) -> bool:
+def describes_another(series: Series) -> bool:
     """kube-state-metrics and cAdvisor give no start of their own, and lose nothing when they restart."""
     is_container = series.name.startswith("container_") and any(label == "id" for label, _ in series.labels)
     return is_container or series.name.startswith("kube_")

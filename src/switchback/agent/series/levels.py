@@ -5,6 +5,9 @@ it is read, and the values of one tick add up to the cluster's.
 
 A scraped sample whose own time stands still is stale, as that of a dead container is. It is absent, and is
 named if its name has no other series, or if it comes back.
+
+A series that leaves a page has gone. But if it was not 0, and its process lives on with no other series of
+that name, it is named until the name is back, there or on a page that had lacked it, as a new leader's has.
 """
 
 import math
@@ -18,8 +21,18 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from switchback.agent.series.identity import describes_another
 from switchback.agent.series.intervals import DOWN, STALE, Doubt
-from switchback.agent.series.points import MAX_SERIES, MEMORY, Page, Reading, Series, identity_of, process_of
+from switchback.agent.series.points import (
+    MAX_SERIES,
+    MEMORY,
+    Page,
+    Reading,
+    Series,
+    identity_of,
+    process_of,
+    target_of,
+)
 from switchback.agent.series.rules import OVERFLOWED, Rules
 from switchback.agent.series.servers import Down
 from switchback.clock import SECOND_US
@@ -35,7 +48,7 @@ _COLLECTION_US = SECOND_US // 10
 
 UNSAID = (
     "is no longer given by a source that lives, so it may have gone, or kept its value. Have it in every "
-    "export, and give it as 0 once before it goes"
+    "export or page, and give it as 0 once before it goes"
 )
 MAY_BE_CUT = (
     "is not on every page, and a page that has no length may have been cut short. Serve it with a "
@@ -123,8 +136,14 @@ class _Samples:
         self.ended = True
 
 
+def _family_on(page: Page, series: Series) -> tuple[str, str]:
+    """Its name, and its process if the page passes on those of others."""
+    return series.name, target_of(series)[0] if page.starts_us else ""
+
+
 class Levels:
-    def __init__(self) -> None:
+    def __init__(self, taken_up_us: dict[str, int]) -> None:
+        """That is shared, as in `Peers`."""
         self.complete_us = 0
         """Every tick before this has been given."""
         self._samples: dict[Hashable, _Samples] = {}
@@ -142,6 +161,11 @@ class Levels:
         self._stale: dict[Hashable, _Samples] = {}
         self._gaps_us: dict[tuple[str, str], deque[int]] = defaultdict(lambda: deque(maxlen=MEMORY))
         """By name and process, between the samples on a page that have their own times."""
+        self._taken_up_us = taken_up_us
+        self._families: set[tuple[str, str]] | None = None
+        """Those on its process's last page."""
+        self._dropped: dict[tuple[str, str], tuple[Series, int]] = {}
+        """Those that have left it, each with one of its series, and the time of its last sample."""
 
     @property
     def series(self) -> int:
@@ -150,6 +174,12 @@ class Levels:
     @property
     def has_shown_any(self) -> bool:
         return bool(self._shown)
+
+    def in_use(self) -> Iterator[Series]:
+        return (each.series for each in self._samples.values() if each.values[-1][0] and not each.ended)
+
+    def note_restart(self) -> None:
+        self._families, self._dropped = None, {}
 
     def interrupt(self, at_us: int = 0) -> None:
         """Its process was gone by this time, or else at some time since its last reading."""
@@ -208,6 +238,8 @@ class Levels:
                 if not rules.gauge_uses(series)[0].is_sure:
                     self._doubts.append(Doubt(series, last_us, reading.high_us, OVERFLOWED))
         self._doubts += (Doubt(each, last_us, reading.high_us, why) for each, why in page.refused.items())
+        if reading.whole:
+            self._name_dropped(reading, rules, last_us, longest_us)
         for key, samples in self._samples.items():
             series = samples.series
             if not reading.whole:  # An exporter's pace was not known at its first export.
@@ -236,6 +268,30 @@ class Levels:
         self._doubts += (
             Doubt(series, last_us, reading.high_us, DOWN, died=True) for series in dead | were_dead
         )
+
+    def _name_dropped(self, reading: Reading, rules: Rules, last_us: int, longest_us: int) -> None:
+        page, before = reading.page, self._families
+        self._families = families = {_family_on(page, series) for series, _ in page.levels}
+        for name, _ in () if before is None else families - before:
+            self._taken_up_us[name] = reading.low_us
+        living = {"", *(instance for instance, _ in page.starts_us)}
+        refused = {each.name for each in page.refused}  # Those are named for their own cause.
+        if left := {family for family in (before or set()) - families if family[0] not in refused}:
+            for each in self._samples.values():
+                if (
+                    (family := _family_on(page, each.series)) in left
+                    and each.values[-1][0]
+                    and not each.ended
+                ):
+                    self._dropped[family] = each.series, each.times_us[-1]
+        for family, (series, since_us) in list(self._dropped.items()):
+            is_back, back_us = family in families, self._taken_up_us.get(series.name, 0)
+            has_moved = not is_back and back_us > since_us - longest_us
+            is_its_own = family[1] in living and rules.gauge_uses(series) and not describes_another(series)
+            if is_its_own and not has_moved and series not in self._dead and series.name not in refused:
+                self._doubts.append(Doubt(series, last_us, reading.low_us, UNSAID))
+            if is_back or has_moved or not is_its_own:
+                del self._dropped[family]
 
     def _review_stale(self, reading: Reading, present: set[Hashable]) -> None:
         self._stale = {key: each for key, each in self._stale.items() if key in present}

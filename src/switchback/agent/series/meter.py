@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from switchback.agent.series.counters import begins_at_zero, counting
 from switchback.agent.series.increases import Increases
 from switchback.agent.series.intervals import Doubt, Increase, Interval
+from switchback.agent.series.kin import Kinship, lacking
 from switchback.agent.series.levels import Level, Levels
 from switchback.agent.series.lives import Crashes, Starts
 from switchback.agent.series.matching import Finding
@@ -39,7 +40,7 @@ class Meter(RowMaker):
         self.is_settled = True
         self.complete_us = 0
         """Nothing that is still expected can be timed before this."""
-        self._levels = Levels()
+        self._levels, self._kinship = Levels(peers.taken_up_us), Kinship(peers.kins)
         self._starts, self._namesakes, self.shown = Starts(), Namesakes(), Shown()
         self._namesake_doubts: list[Doubt] = []
         self._matched: set[tuple[object, ...]] = set()
@@ -97,6 +98,8 @@ class Meter(RowMaker):
         restarted = self.increases.see(reading, rules, longest_us) | self._starts.have_moved(reading.page)
         if restarted:
             self.forget_process()
+            self._kinship.note_restart()
+            self._levels.note_restart()
         if restarted and self._levels.has_shown_any:
             self._levels.interrupt()
             from_us = min([read_us or reading.low_us, *self.increases.lives.restarted.values()])
@@ -155,6 +158,7 @@ class Meter(RowMaker):
             self._matched.clear()
         self._usual_us = self.increases.usual_us
         self._review_names()
+        self._name_what_its_kin_have(increases, stamps, read_us, settled)
         self._refuse_unidentified(read_us, settled)
         self.is_settled = True
         if (from_us := self._writers.several.from_us) is not None:
@@ -192,6 +196,19 @@ class Meter(RowMaker):
         open_blocks = stamps.blocks_at(passed_us := max(settled.watermark_us, earliest_us))
         self.increases.lives.forget_absent(lambda us: us < passed_us and stamps.blocks_at(us) != open_blocks)
         return settled
+
+    def _name_what_its_kin_have(
+        self, increases: list[Increase], stamps: Stamps, read_us: int | None, settled: Settled
+    ) -> None:
+        """Its requests get invalid values. A gauge and a cost are not made of those, so they are named."""
+        rules, now_us = stamps.rules_at(self._now_us), self._now_us
+        gauges = {use.rule for series in self._levels.in_use() for use in rules.gauge_uses(series)}
+        self._kinship.see(increases, gauges, self.shown.has, rules, stamps.listings, now_us, self._longest_us)
+        self.lacked = self._kinship.lacked()
+        for side in sorted({each.side for each in self.lacked}, key=lacking):
+            self._findings[side.rule.metric] = Finding("blind", lacking(side), "invalid")
+            if (side.rule.tick_us or side.rule.spread_us) and read_us and read_us < now_us:
+                settled.uncertain.append(self._doubt(side.rule.metric, (read_us, now_us), ""))
 
     def _refuse_unidentified(self, read_us: int | None, settled: Settled) -> None:
         span = read_us or max(self._opened_us, self.increases.uncounted_from_us), self._now_us

@@ -1,9 +1,11 @@
 """What the sources of one agent show about each other. No I/O, and no clock."""
 
 from collections import OrderedDict, defaultdict
+from collections.abc import Hashable
 from functools import lru_cache
 from typing import NamedTuple
 
+from switchback.agent.series.kin import Kin, Pairing
 from switchback.agent.series.points import MAX_SERIES, Labels, Point, Reading, Series, identity_of
 from switchback.agent.series.rules import Term
 from switchback.wire.series import SeriesRule
@@ -35,6 +37,9 @@ class Peers:
         """The sources that have shown that each could match. See `Matching.forget`."""
         self.meanings: dict[tuple[SeriesRule, str], set[str]] = defaultdict(set)
         """The kinds and units that each of a rule's names has stood for."""
+        self.kins: dict[tuple[Pairing, Hashable], Kin] = {}
+        self.taken_up_us: dict[str, int] = {}
+        """When a page last gained each gauge that it had lacked."""
         self._starts: OrderedDict[int, _Holder] = OrderedDict()
         """Each with the first source to have had it."""
 
@@ -46,6 +51,9 @@ class Peers:
         for key in list(self.meanings):
             if key[0] not in rules:
                 del self.meanings[key]
+        for pairing, kind in list(self.kins):
+            if pairing.side.rule not in rules:
+                del self.kins[pairing, kind]
 
     def is_inherited(self, source: object, series: Series, point: Point, reading: Reading) -> bool:
         """Another source has had this series with this start, as a parent has before its children."""

@@ -9,6 +9,7 @@ from operator import attrgetter, sub
 from typing import NamedTuple
 
 from switchback.agent.series.intervals import Increase, Interval
+from switchback.agent.series.kin import Pairing
 from switchback.agent.series.levels import Level
 from switchback.agent.series.matching import Finding, Matching
 from switchback.agent.series.peers import Peers
@@ -65,6 +66,8 @@ class RowMaker:
         self.lacks: tuple[tuple[str, int], ...] = ()
         """Both as in `SourceState`."""
         self._findings: dict[str, Finding] = {}
+        self.lacked: list[Pairing] = []
+        """What its kin have, and it does not."""
         self._causes: dict[str, tuple[str, int]] = {}
         """By metric, the latest, with its time."""
         self._last_stamps: tuple[Stamp, ...] = ()
@@ -148,9 +151,16 @@ class RowMaker:
         return sorted(groups.values(), key=lambda group: group[1])
 
     def _mark(self, table: Table, rules: Rules, invalid: set[str]) -> None:
+        """A ratio's marker is invalid too if the source cannot make it, and not for a passing doubt."""
+        for (rule, _), beside in self.lacked:
+            if rule in rules.rules and not (rule.tick_us or rule.spread_us):
+                fill(table, beside, rule.metric, math.nan)
         for rule in rules.rules:
             effect = finding.effect if (finding := self._findings.get(rule.metric)) else "none"
-            if effect == "invalid" or (rule.per and rule.metric in invalid):
+            if effect == "invalid" or rule.metric in self._columns.invalid:
+                for column in filter(None, (rule.metric, rule.unmatched)):
+                    fill(table, rule.metric, column, math.nan)
+            elif rule.per and rule.metric in invalid:
                 fill(table, rule.metric, rule.metric, math.nan)
             elif effect == "unmatched" and rule.unmatched:
                 fill(table, rule.metric, rule.unmatched, 1.0)

@@ -5,6 +5,7 @@ begun again since, or if it is cumulative and overdue. An idle counter has no de
 """
 
 from switchback.agent.series.points import Reading
+from switchback.agent.series.rules import Term
 
 
 class Shown:
@@ -20,13 +21,17 @@ class Shown:
     def see(self, reading: Reading, longest_us: int) -> None:
         page = reading.page
         are_deltas = {series.name: point.delta for series, point in page.points}
-        self._latest_us |= dict.fromkeys((*are_deltas, *page.is_gauge), reading.high_us)
+        gauges = {series.name for series, _ in page.levels}
+        self._latest_us |= dict.fromkeys((*are_deltas, *gauges, *page.is_gauge), reading.high_us)
         self._of_deltas -= are_deltas.keys()
         self._of_deltas.update(name for name, is_delta in are_deltas.items() if is_delta)
         self._due_us = reading.high_us - (0 if reading.whole else longest_us)
         if page.points and not reading.whole:
             start_us = 0 if any(are_deltas.values()) else min(point.start_us for _, point in page.points)
             self._starts_us.append(start_us and start_us + reading.shifts_us[1])
+
+    def has(self, term: Term) -> bool:
+        return any(map(term.reads, self._latest_us))
 
     def note_gap(self, to_us: int) -> None:
         """Its deltas have one, in which its process may have begun again."""

@@ -101,7 +101,7 @@ class Stamps:
         if grant_state.fix:
             past.remember(grant_state, grant_state.fix.at(monotonic_us).middle_us)
         self._decisions, _ = due(grant_state, monotonic_us)
-        self._grants, self._listings, self._past = list(past.grants.values()), listings, past
+        self._grants, self.listings, self._past = list(past.grants.values()), listings, past
         self._rules: dict[tuple[tuple[str, int], ...], Rules] = {}
 
     @property
@@ -140,7 +140,7 @@ class Stamps:
                         rule = msgspec.structs.replace(rule, is_mean=True)
                     rule = msgspec.structs.replace(rule, edges=edges, labels=tuple(labels.items()), **told)
                 by_metric[rule.metric] = rule
-            self._rules[key] = rules_of(frozenset(by_metric.values())).under(self._listings)
+            self._rules[key] = rules_of(frozenset(by_metric.values())).under(self.listings)
         return self._rules[key]
 
     def blocks_at(self, time_us: int) -> list[int]:

@@ -105,9 +105,31 @@ def _are_among_the_others(measure: Measure, arm: Arm, times: float) -> bool:
 
 
 def check_recorded_everywhere(measure: Measure) -> Check | None:
-    """None unless clusters with enough traffic to matter served requests, and hardly ever recorded it."""
+    """None unless clusters or sources with enough traffic to matter served requests without recording it."""
     if measure.series.metric.implied:
         return None  # It guards wherever it is recorded.
+    bearable = bearable_share(measure) if measure.guardrails else LARGE_SHIFT
+    return _in_clusters(measure, bearable) or _in_sources(measure, bearable)
+
+
+def _in_sources(measure: Measure, bearable: float) -> Check | None:
+    """That both arms lack them is no comfort, since what treatment does there is never seen."""
+    if (blind := measure.series.blind) is None:
+        return None
+    treated = measure.table.schedule.arms == Arm.TREATMENT
+    share = float(blind[treated].sum() / max((measure.recorded + measure.invalid)[treated].sum(), 1))
+    if share <= bearable:
+        return None
+    where = measure.table.clusters[int((blind * treated).sum(axis=1).argmax())]
+    finding = (
+        f"{share:.2%} of treatment's requests, most of all in {where}, were served by processes from whose "
+        f"series {measure.name} cannot be made, as after a deploy that renames a series or a label."
+    )
+    step = "`switchback create --check` and the agent's log say what they lack. Fix that, and run again."
+    return Check(EVERYWHERE, measure.table.doubt, finding, step)
+
+
+def _in_clusters(measure: Measure, bearable: float) -> Check | None:
     table, requests, values = measure.table, measure.confirmed, _values(measure)
     measured, served = (
         (each.reshape(len(each), -1, 2) > 0).any(axis=2).sum(axis=1) for each in (values, requests)
@@ -115,7 +137,7 @@ def check_recorded_everywhere(measure: Measure) -> Check | None:
     lacking = measured < np.minimum(MIN_PAIRS, served / 2)
     rates = ratio(values[~lacking].sum(axis=0), requests[~lacking].sum(axis=0))
     shares = ratio(requests.sum(axis=1), requests.sum()) * (lacking & (requests @ rates >= SURELY_SOME))
-    if shares.sum() <= (bearable_share(measure) if measure.guardrails else LARGE_SHIFT):
+    if shares.sum() <= bearable:
         return None
     names = [table.clusters[row] for row in np.argsort(-shares) if shares[row]]
     where = ", ".join(names[:_NAMED]) + f" and {len(names) - _NAMED:,} more" * (len(names) > _NAMED)

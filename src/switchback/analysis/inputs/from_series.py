@@ -42,9 +42,11 @@ def as_made(
     """`sealed` has the experiment's metrics as the seals have them, over the table's blocks."""
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
 
+    def found(name: str) -> Series:
+        return panel.series(name, experiment.metrics[experiment.primary_metric], table.clusters, blocks)
+
     def kept_counts(name: str) -> Floats:
-        found = panel.series(name, experiment.metrics[experiment.primary_metric], table.clusters, blocks)
-        return np.asarray(found.counts[..., KEPT].sum(axis=2))
+        return np.asarray(found(name).counts[..., KEPT].sum(axis=2))
 
     series = dict(sealed)
     for name, each in sealed.items():
@@ -70,6 +72,10 @@ def as_made(
             since = int(np.argmax(in_buckets > 0)) if blocks else 0  # An edit may have added the quantiles.
             if in_buckets.sum() < WITH_BUCKETS * counts[:, since:].sum():
                 series[rule.metric] = replace(own, histograms=None, edges=None)
+        if rule.unmatched or not (rule.tick_us or rule.per):
+            # A ratio is also invalid for an interval that is in doubt, so its marker tells the two apart.
+            blind = np.minimum(_invalid(found(rule.unmatched or rule.metric)), _invalid(own))
+            series[rule.metric] = replace(series[rule.metric], blind=blind)
     return series
 
 

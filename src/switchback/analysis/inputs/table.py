@@ -221,6 +221,8 @@ class Series:
     `strays` and `carried` are what can be told from the seals that do not."""
     inferred: bool = False
     """Most of its values under treatment are zeros for a series that was absent."""
+    blind: Floats | None = None
+    """Those of `invalid` that are the requests of a source from whose series it cannot be made."""
     of_lookups: bool = False
     """Its values are a cache's lookups, of which a request may make any number."""
 
@@ -251,6 +253,7 @@ class Series:
             self.guard and Totals(*map(cut, self.guard)),
             self.parts and (self.parts[0]._with(cut, merged), self.parts[1]._with(cut, merged)),
             tuple(Totals(*map(cut, each)) for each in self.outlasting),
+            blind=None if self.blind is None else cut(self.blind),
             of_lookups=self.of_lookups,
         )
 

@@ -1,0 +1,36 @@
+# Hold a process to the names that its kin have
+
+**The problem.** Two faults shipped on every kind of source. A deploy renamed the counter of requests on one of two pods, which had 10% errors under
+treatment, and the guardrail was read from the other pod alone. And a gauge left one live pod's page only under treatment, so its mean
+was of the other pod, and its sum halved. A name was looked for in the cluster, and never in each process.
+
+## A name that one process lacks
+
+Many clients show a series only once it has counted, and one cluster has apps, exporters and workers. So absence alone is no evidence.
+
+| Option | Why not, or why |
+|---|---|
+| Every source must have every metric | An app has no cache's hit rate, and an exporter has no latency. |
+| Any name that a process of the same job has | A leader's own series, or one pod's burst of errors, would withhold a sound run. |
+| Compare the metric's share of requests between the arms | The `recorded` check does, and passed: 53% against 56%. Both arms lack the pod alike. |
+| **Kin, and evidence by their pace** | `kin.py` has the two rules. The second counts readings, since one event may add any amount. |
+
+The thresholds, 100 requests and 20 readings, were chosen and not tuned.
+
+Naming the time was not enough. Loss that both arms share is taken to be like the rest, and a renamed label shipped with 43% and 46%
+of its values invalid. But a process that cannot make a metric is a part of the fleet that is never seen, as a cluster without the metric is. So
+`recorded_everywhere` now judges both. A ratio is also invalid for an interval after a passing doubt, which sound runs have. Its marker
+is invalid only for the lasting causes, so no stored field is new.
+
+## A gauge that leaves a page
+
+Over OTLP it was named already. A page has every series, so one that left was taken to have gone. That still holds for one series among several
+of a name, for a last value of 0, for Kubernetes' objects, and where another process takes the name up. A name that leaves otherwise is named.
+A central store is asked only for what a selector matches, so there the last matching series counts as the name.
+
+## What stays
+
+- Kin are one agent's. An agent beside each pod has none, so the servers would have to compare their sources.
+- A process that has renamed every series that the experiment reads counts no requests, and so has no kin.
+- A gauge or a cost's count that both arms lack alike is named, and judged as loss. An app may give a gauge that is not a number, so
+  invalid ticks could not show the cause.
