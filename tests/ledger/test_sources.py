@@ -102,6 +102,19 @@ def test_a_doubt_reaches_as_far_as_an_interval_that_touched_it():
 
 
 @pytest.mark.parametrize(
+    ("format", "sure_s", "until_s"), [(7, 1, 20), (7, 20, 20), (7, 21, 51), (6, 1, 31)], ids=str
+)
+def test_a_long_interval_carries_no_doubt_out_of_the_washout(format, sure_s, until_s):
+    """A new process's first interval is long. One that begins in the washout is timed there."""
+    story = Story(washout_s=20, format=format)
+    story.at(0, Join(C, "cache", "agent", START))
+    story.report(60, A, CacheReport(source=SourceReport(30 * S, START + 60 * S)))
+    story.report(100, C, CacheReport((Vouch("e", 1, Arm.CONTROL, START + sure_s * S, START + 100 * S),)))
+    (doubt,) = story.ledger.seal("e", 0).doubts
+    assert (doubt.from_us, doubt.to_us) == (START, START + until_s * S)
+
+
+@pytest.mark.parametrize(
     ("ticks_s", "doubts_s"),
     [((50, 60), [(0, 1), (13, 28), (91, 100)]), ((100, 110), [(0, 1), (20, 21), (98, 99)])],
     ids=["in the block", "in the next"],

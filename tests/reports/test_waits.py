@@ -36,6 +36,13 @@ def test_a_connected_node_is_catching_up_only_while_it_is_heard(silent_s, words,
     assert words in concern.text and concern.command == command
 
 
+@pytest.mark.parametrize("silent_s", [1, 7])
+def test_a_source_is_not_said_to_be_heard_when_only_its_agent_is(silent_s):
+    source = Node("0" * 32, "fares", "source", True, 0, silent_s * S, False)
+    (concern,) = said(replace(waiting("a", 2), waiting_for=[source]))
+    assert "fares, which has had no later reading reported by its agent." in concern.text
+
+
 def test_each_experiment_is_told_of_its_own_block():
     found = said(waiting("a", 2), waiting("b", 5), waiting("c", 2))
     assert [(each.text[:7], each.experiments) for each in found] == [

@@ -247,7 +247,7 @@ class Ledger:
         state = self.state
         of_apps = state.measured_apps.unconfirmed(plan, state.roster.streams, is_split=state.is_split)
         spans = state.callbacks.unconfirmed(plan)
-        return state.targets.doubts(plan, union(spans, of_apps), guard_reaches=state.format < 7)
+        return state.targets.doubts(plan, union(spans, of_apps), before_format_7=state.format < 7)
 
     def is_open(self, plan: BlockPlan) -> bool:
         return any(tally.plan == plan for tally in self.state.tallies)

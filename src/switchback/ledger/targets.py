@@ -77,7 +77,8 @@ class Targets(msgspec.Struct, array_like=True):
     known: dict[str, Target] = {}
     longest_interval_us: dict[str, int] = {}
     """By open block. A source's measurements are timed at the end of the interval in which they finished, so
-    a doubt lasts this much longer, and takes in every interval that touched it."""
+    a doubt lasts this much longer, and takes in every interval that touched it. But one that begins in the
+    washout is timed there, or is not confirmed, so a doubt that ends in the washout stays in it."""
     longest_reach_us: dict[str, int] = {}
     """By open block. A gauge's sample fills the ticks on both sides of it, so a doubt in the kept window
     begins this much sooner and ends this much later. Kept ticks are filled from the kept window's samples."""
@@ -186,10 +187,9 @@ class Targets(msgspec.Struct, array_like=True):
         return found
 
     def doubts(
-        self, plan: BlockPlan, of_callbacks: Spans = (), guard_reaches: bool = False
+        self, plan: BlockPlan, of_callbacks: Spans = (), before_format_7: bool = False
     ) -> tuple[Doubt, ...]:
-        """By target, then in order of time. Before format 7, one in the guard window reached back too."""
-        kept_end_us = plan.end_us if guard_reaches else plan.end_us - plan.guard_us
+        """By target, then in order of time. Before format 7, those outside the kept window reached in."""
         doubts = tuple(self._doubts(plan)) if self.known else ()
         doubts += tuple(
             Doubt(CALLBACKS, max(plan.start_us, from_us - from_us % self.tick_us), to_us)
@@ -200,7 +200,7 @@ class Targets(msgspec.Struct, array_like=True):
         return tuple(
             Doubt(name, *span)
             for name, own in groupby(doubts, attrgetter("cache"))
-            for span in union(self._widened(each, plan, kept_end_us) for each in own)
+            for span in union(self._widened(each, plan, before_format_7) for each in own)
         )
 
     def causes_in(self, plan: BlockPlan) -> tuple[Explained, ...]:
@@ -215,14 +215,17 @@ class Targets(msgspec.Struct, array_like=True):
         if left_us is not None and left_us < plan.end_us:
             yield Explained(name, max(left_us, plan.start_us), plan.end_us, UNREACHED)
 
-    def _widened(self, doubt: Doubt, plan: BlockPlan, kept_end_us: int) -> Span:
-        """Every flip has a doubt on both sides, which must cost the kept window no gauge's sample."""
-        is_kept = doubt.to_us > plan.start_us + plan.washout_us and doubt.from_us < kept_end_us
+    def _widened(self, doubt: Doubt, plan: BlockPlan, before_format_7: bool) -> Span:
+        """Every flip has a doubt on both sides, which must cost the kept window nothing."""
+        kept_from_us = plan.start_us + plan.washout_us
+        kept_end_us = plan.end_us if before_format_7 else plan.end_us - plan.guard_us
+        latest_us = plan.end_us if before_format_7 or doubt.to_us > kept_from_us else kept_from_us
+        is_kept = doubt.to_us > kept_from_us and doubt.from_us < kept_end_us
         reach_us = self.longest_reach_us.get(block_key(plan), 0) * is_kept
         longer_us = max(reach_us, self.longest_interval_us.get(block_key(plan), 0))
         from_us = doubt.from_us - reach_us
         from_us -= from_us % self.tick_us if reach_us else 0
-        return max(from_us, plan.start_us), min(doubt.to_us + longer_us, plan.end_us)
+        return max(from_us, plan.start_us), min(doubt.to_us + longer_us, latest_us)
 
     def forget(self, plan: BlockPlan) -> None:
         for target in self.known.values():

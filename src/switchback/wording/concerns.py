@@ -132,6 +132,8 @@ def of_wait(block: WaitingBlock, experiments: Sequence[str], now_us: int) -> Con
     else:
         heard = first.silent_us < _CATCHING_UP_US
         state = "is catching up" if heard else f"was last heard {span(first.silent_us)} ago"
+        if first.role == "source":  # It is the agent that is heard.
+            state = "has had no later reading reported by its agent"
         text = f"{waited} for {first.node}, which {state}{more}. {holds_up}."
     return Concern("wait", text, command or f"switchback nodes {block.cluster}", True, list(experiments))
 

@@ -2,13 +2,16 @@
 
 import asyncio
 import json
+from collections import deque
 from random import Random
 from unittest.mock import AsyncMock
 
 import pytest
 from aiohttp.test_utils import make_mocked_request
+from msgspec.structs import replace
 
 from switchback.agent.series import receiver
+from switchback.agent.series.cadence import Cadence
 from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.points import Reading
 from switchback.agent.series.share import Share
@@ -310,3 +313,20 @@ def test_an_idle_source_that_reported_nothing_while_time_was_ahead_counts_afterw
     line.grant(source, experiment("e", ratio("asked", "asked", "asked"), 0, 60))
     line.scrape(source, 30, is_answered=True)
     assert rows
+
+
+@pytest.mark.parametrize(
+    ("peers_s", "missing_after_s", "gone_s"),
+    [([1, 1], 45, 45), ([20, 20], 45, 70), ([1, 1], 1800, 190), ([], 45, 190)],
+    ids=["quick peers", "slow peers", "the default", "no peers"],
+)
+def test_a_guess_at_the_timer_of_a_process_that_exported_once_ends_with_missing_after(
+    line, peers_s, missing_after_s, gone_s
+):
+    granted = experiment("e", ONE, 0, 30)
+    run = replace(granted.runs[0], missing_after_us=missing_after_s * S)
+    line.grant(source := line.source(), replace(granted, runs=(run,)))
+    cadence = Cadence(deque(each * S for each in peers_s))
+    cadence.take(*exports(request(counter("asked_total", (4.5, 5, 100))), source.rules))
+    exporter = receiver._Exporter(None, cadence, 0)
+    assert [exporter.has_gone(source, each * S) for each in (gone_s - 1, gone_s)] == [False, True]

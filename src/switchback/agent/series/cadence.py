@@ -10,6 +10,7 @@ its connection can tell: a request that fails is refused, or breaks the connecti
 
 import statistics
 from collections import deque
+from collections.abc import Sequence
 
 from switchback.agent.series.otlp import Export
 from switchback.agent.series.points import UP, Point, Series
@@ -34,6 +35,11 @@ _AT_ONCE_US = SECOND_US // 20
 def _series_of(export: Export) -> set[Series]:
     """Every request is given `up`."""
     return {series for series, _ in export.page.points + export.page.levels if series.name != UP.name}
+
+
+def _patience_us(paces_us: Sequence[int]) -> int:
+    paces_us = [each for each in paces_us if each >= SECOND_US] or paces_us or [USUAL_EVERY_US]
+    return MISSED_EXPORTS * statistics.median_high(paces_us) + EXPORT_TIMEOUT_US
 
 
 class Cadence:
@@ -65,10 +71,12 @@ class Cadence:
 
     @property
     def patience_us(self) -> int:
-        paces_us = (
-            [each for each in self._paces_us if each >= SECOND_US] or self._paces_us or [USUAL_EVERY_US]
-        )
-        return MISSED_EXPORTS * statistics.median_high(paces_us) + EXPORT_TIMEOUT_US
+        return _patience_us(self._paces_us)
+
+    @property
+    def least_patience_us(self) -> int:
+        """By the exports that it has shown, or else those of its service, though its timer may be slower."""
+        return _patience_us(self._paces_us or [each for each in self._peers_us if each >= _AT_ONCE_US])
 
     @property
     def patience_while_connected_us(self) -> int:

@@ -28,6 +28,7 @@ from switchback.agent.series.sources import Sources
 from switchback.agent.stream import AgentStream
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import InputError, UnavailableError
+from switchback.node.stamper import FOREVER_US
 from switchback.service.bodies import read_body
 from switchback.wire.source_names import name_of
 
@@ -111,6 +112,18 @@ class _Exporter:
     @property
     def is_connected(self) -> bool:
         return bool(self.line and not self.line.transport.is_closing())
+
+    def has_gone(self, source: Source, silent_us: int) -> bool:
+        """One that may be idle is noted as such. No guess at a timer outlasts `missing_after`."""
+        cadence, runs = self.cadence, (run for each in source.grant_state.experiments for run in each.runs)
+        missing_after_us = max((run.missing_after_us for run in runs), default=0) or FOREVER_US
+        most_us = max(missing_after_us, cadence.least_patience_us)
+        if silent_us < (patience_us := min(cadence.patience_us, most_us)):
+            return False
+        if self.is_connected and cadence.may_idle and source.owns:
+            source.idle(patience_us)
+            return False
+        return not self.is_connected or silent_us >= min(cadence.patience_while_connected_us, most_us)
 
     def refusals(self, export: Export, rules: Rules) -> identity.Refusals:
         """A new process has no counter until it has served something."""
@@ -199,11 +212,8 @@ class Receiver:
             while not self._stopping.is_set():
                 exporter.connected_us = now_us() if exporter.is_connected else exporter.connected_us
                 async with exporter.turn:
-                    if (silent_us := now_us() - exporter.heard_us) >= cadence.patience_us:
-                        if exporter.is_connected and cadence.may_idle and source.owns:
-                            source.idle(cadence.patience_us)
-                        elif not exporter.is_connected or silent_us >= cadence.patience_while_connected_us:
-                            break
+                    if exporter.has_gone(source, now_us() - exporter.heard_us):
+                        break
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._stopping.wait(), REST_WITHIN_US / SECOND_US)
                 async with exporter.turn:

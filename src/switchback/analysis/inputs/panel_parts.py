@@ -19,7 +19,7 @@ from switchback.analysis.inputs.absences import Absences, absences_of
 from switchback.analysis.inputs.other_writers import between_like_readings, overwritten
 from switchback.analysis.inputs.table import Floats, Histograms, Integers, ran_its_arm
 from switchback.analysis.verdicts.suspicion import as_scheduled
-from switchback.ledger.seal import CACHE_UNCONFIRMED, ExcludedSummary, MetricSummary, Seal
+from switchback.ledger.seal import CACHE_UNCONFIRMED, Doubt, ExcludedSummary, MetricSummary, Seal
 from switchback.schedule.plan import KEPT
 from switchback.wire.stamp import Arm, Status
 
@@ -234,6 +234,7 @@ class PartBuilder:
         by_reason = {reason: sum(counts[KEPT]) for reason, counts in seal.excluded.items()}
         excluded = sum(by_reason.values())
         off_arm = excluded if seal.plan.arm == Arm.TREATMENT else sum(by_reason.get(why, 0) for why in _STUCK)
+        off_arm -= 0 if suspended else _unplaced(seal)
         fields = (msgspec.json.encode(each).decode() for each in (seal.applied, seal.units, seal.driven))
         texts = [
             self._causes.setdefault(each, len(self._causes)) for each in (_exclusion_cause(seal), *fields)
@@ -302,6 +303,26 @@ def _unwatched_apps(seal: Seal) -> int:
     return max(streams - sources - seal.unlisted * bool(sources), 0)
 
 
+def _kept_doubts(seal: Seal) -> list[Doubt]:
+    plan, doubts = seal.plan, (*seal.doubts, *seal.shard_doubts)
+    from_us, to_us = plan.start_us + plan.washout_us, plan.end_us - plan.guard_us
+    return [each for each in doubts if each.from_us < to_us and each.to_us > from_us]
+
+
+def _unplaced(seal: Seal) -> int:
+    """The kept window's `mixed` rows that say nothing of the arm, since they were made from series.
+
+    Such an increase may have begun before the window, as a new process's first does. The arm in the window is
+    told by vouches. So these are not off their arm, unless something else shows that any request was.
+    """
+    mixed = sum(seal.excluded.get(Status.MIXED.label, ())[KEPT])
+    if not mixed or seal.outlasting is None or not any(member.role == "source" for member in seal.roster):
+        return 0
+    has_stamps = seal.outlasting or (seal.requests and seal.requests.recorded)
+    has_other_reasons = seal.excluded.keys() - {Status.MIXED.label, CACHE_UNCONFIRMED}
+    return 0 if has_stamps or has_other_reasons or _kept_doubts(seal) else mixed
+
+
 def _exclusion_cause(seal: Seal) -> str:
     if CACHE_UNCONFIRMED in seal.excluded:
         edges_us, kept_us = seal.plan.edges_us(), Counter[str]()
@@ -311,8 +332,8 @@ def _exclusion_cause(seal: Seal) -> str:
                 kept_us[_CAUSES[each.cause].format(each.target)] += span_us
         if kept_us:
             return max(kept_us, key=kept_us.__getitem__)
-    if seal.doubts and CACHE_UNCONFIRMED in seal.excluded:
-        return f"{seal.doubts[0].cache} was down or unconfirmed"
+    if CACHE_UNCONFIRMED in seal.excluded and (doubts := _kept_doubts(seal)):
+        return f"{doubts[0].cache} was down or unconfirmed"
     reason = max(seal.excluded, key=lambda each: sum(seal.excluded[each]), default="")
     return reason and f"requests were excluded as `{reason}`"
 

@@ -28,7 +28,7 @@ class OldLedger(Ledger):
         raise TypeError("only a migrated ledger can be stored")
 
     def doubts(self, plan: BlockPlan) -> tuple[Doubt, ...]:
-        return self.state.targets.doubts(plan, self.driver_doubts(plan), guard_reaches=True)
+        return self.state.targets.doubts(plan, self.driver_doubts(plan), before_format_7=True)
 
     def driver_doubts(self, plan: BlockPlan) -> Spans:
         state = self.state
