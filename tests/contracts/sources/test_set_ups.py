@@ -37,7 +37,7 @@ def start(process):
 
 def series(process):
     """A failed request takes 100 ms, and any other 10."""
-    asked, failed = process.counters(now_s()).values()
+    asked, failed, *_ = process.counters(now_s()).values()
     return {
         'http_request_duration_seconds_count{route="/search"}': asked,
         'http_request_duration_seconds_sum{route="/search"}': asked / 100 + failed * 0.09,
@@ -205,3 +205,27 @@ def test_a_worker_s_crash_behind_a_shared_page_is_a_death_and_a_recycled_worker_
 
     found = judge({"app": page, "other": page_of(app())}, beside=supervise)
     assert_ships(found) if how == "recycled" else assert_withheld_for_deaths(found)
+
+
+UNSEEN_RENAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See names-that-kin-have.md.")
+
+
+@pytest.mark.parametrize(
+    ("renamed", "has_own_agent"),
+    [
+        ("http_requests_total", False),
+        pytest.param("http_requests_total", True, marks=UNSEEN_RENAME),
+        pytest.param("process_resident", False, marks=UNSEEN_RENAME),
+        pytest.param("_", False, marks=UNSEEN_RENAME),
+    ],
+    ids=["a counter", "beside an agent of its own", "a gauge", "every series"],
+)
+def test_a_rename_on_one_of_three_processes_does_not_ship(judge, renamed, has_own_agent):
+    def page():
+        own = {f"{'new_' * (renamed in name)}{name}": value for name, value in series(app(-900)).items()}
+        return text((own if now_s() > 200 or has_own_agent else series(app(-900))) | start(app(-900)))
+
+    pages = {"a": page_of(app()), "b": page_of(app(-950)), "new": page}
+    agents = [(host, THROUGHOUT, [host]) for host in pages] * has_own_agent
+    found = judge(pages, agents, METRICS.replace('gauge = "sum"', 'gauge = "mean"'))
+    assert found.verdict == "withheld", found.headline
