@@ -106,6 +106,24 @@ async def test_an_agent_that_stops_does_not_vouch_for_the_old_value():
     assert not await agent.run(3)
 
 
+@pytest.mark.parametrize("flip_ms", range(20_000, 22_000, 250))
+async def test_a_slow_reading_vouches_until_the_flip(monkeypatch, flip_ms):
+    def due(_, at_us):
+        return ({"e": DECISION}, flip_us) if at_us < flip_us else ({}, at_us + 60 * S)
+
+    def read(_):
+        pool.now_us += S
+        return Pool.read(pool)
+
+    agent, flip_us = Driven(pool := Pool(CONTROL, takes_s=0), None), flip_ms * 1000
+    monkeypatch.setattr("switchback.agent.targets.driver.due", due)
+    pool.read = read
+    while pool.changes[-1][1] == TREATMENT or pool.now_us < flip_us:
+        pool.now_us = await agent.driver._step()
+    assert agent.observer.take().report.vouches[-1].to_us == flip_us
+    assert pool.changes[-1] == (flip_us + S, CONTROL)
+
+
 async def test_a_change_that_no_process_is_there_to_serve_is_neither_vouched_for_nor_stuck():
     agent, why = Driven(pool := Pool(CONTROL, takes_s=15), None), ""
     pool.read = lambda _: Pool.read(pool).unless_unserved(why)

@@ -185,7 +185,15 @@ class Driver:
             await self._apply(troubles)
             until_us = ended_us
         await self._answer_question(question, observed)
-        return min(until_us, ended_us + self._poll_us)
+        return self._next_reading_us(ended_us, until_us)
+
+    def _next_reading_us(self, ended_us: int, flip_us: int) -> int:
+        """A reading vouches only up to its start. So one that a flip might overtake waits for that flip.
+
+        The wait stays well within `Options.max_gap_us`.
+        """
+        next_us = ended_us + self._poll_us
+        return flip_us if flip_us <= next_us + min(2 * self._read_took_us, self._timeout_us // 2) else next_us
 
     def _note_deaths(self, observed: Reading | TargetError, began_us: int, ended_us: int) -> None:
         """A server that has two addresses dies once, under the one that drives it."""
