@@ -12,7 +12,11 @@ and runs them against Python, relayed Python, Go, Java and the agent's port. A r
 | A hijacked connection in Go | It is an error unless it asked for another protocol, or had its whole answer. `h2c` does not count, since Java's HTTP client offers it with every request. | Wrapping the connection to read the answer. Handlers cast it to `*net.TCPConn`, and would panic. |
 | Servlets | A filter in a jar of its own, which wraps the request and the response. It is tried in Tomcat 10.1, through a stream, a writer, a pool and a dispatch. | The recipe in the manual, which could not count a body. The plain `startAsync()` hands out the unwrapped response, so the filter overrides it. |
 | Beneath another ASGI layer | `abandoned` is not a number on every row, and a hang-up that shows is an error. | Leaving it out, which looks like an app with no middleware, so no verdict could say so. Recording only the 1s, whose mean is 100%. |
-| A WSGI client that gives up | One `poll` of the server's socket as the answer begins, if that took over 50 ms. | Calling it unknown, which would take the verdict from every WSGI run that lists `abandoned`. |
+| A WSGI client that gives up | One `poll` of the server's socket whenever the app hands over, 50 ms apart at least. Polling only as the answer began missed a body that stalled after its first part. | Calling it unknown, which would take the verdict from every WSGI run that lists `abandoned`. |
+| An answer that a WSGI server refuses | The server closes the body in a `finally`, so its exception shows there. uWSGI raises nothing and skips the chunk, so types are checked too. | Types alone. They miss a header that cannot be encoded, and a `bytearray`, which Granian sends and gunicorn refuses. |
+| A Go handler that works on after its answer | Its caller may leave once the whole length is flushed, or has gone in a write of 8 KiB or a copy of 512 bytes, which pass the buffers. The work stays in the latency, since it holds the connection. | Flushing for the handler, which would answer before its commit. Counting written bytes alone, which hides a handler that hangs with a short answer in the buffer. |
+| Headers that a servlet container refuses | Past 4 KB of headers, the filter closes the body itself, and keeps any failure from the app. | Doing so always, which would take every answer from outer filters. Throwing the failure, which left an asynchronous redirect open for ever. |
+| A JDK handler that answers later | The end of its body ends the visit. Java 17.0.18 and 25 close our stream also for an answer with no body. | Asking the handler to close the visit: one that did not was never counted, in either arm. Wrapping the exchange, which hides `HttpsExchange`. |
 
 Java's servers show no socket, and neither does Granian under WSGI. There a client that leaves before a short answer is unseen, though its request's whole latency counts.
 

@@ -83,7 +83,7 @@ func (v *Visit) indexOf(value Value) int {
 //
 // It has latency_ms, error, abandoned, and whatever the handler gives to [Visit.Set]. error is 1 for a status
 // of 408, 429, or 500 or more, a panic, a body that does not fit its Content-Length, and a request that outlasts its
-// write deadline or its context's. A client that hangs up is no error, and sets abandoned.
+// write deadline or its context's. A client that hangs up before it has its whole answer is no error, and sets abandoned.
 //
 // A WebSocket or a tunnel is not measured. Any other request whose connection is hijacked before its whole answer is
 // an error, so a handler that then answers by hand must set error itself.
@@ -135,9 +135,22 @@ type responseWriter struct {
 	deadline                        time.Time // For writes, or zero.
 	unwritten                       int64     // Of its Content-Length.
 	hasStatus, hasLength, hasFailed bool
+	hasNoBody                       bool
+	isAnswered                      bool // All of it has left the server's buffers, so its client may go.
 }
 
-func (w *responseWriter) isAbandoned() bool { return errors.Is(w.ctx.Err(), context.Canceled) }
+// net/http holds back nothing of a write or a copy that is this long.
+const unbufferedWriteBytes, unbufferedCopyBytes = 8 << 10, 512
+
+func (w *responseWriter) isAbandoned() bool {
+	return !w.isAnswered && errors.Is(w.ctx.Err(), context.Canceled)
+}
+
+// noteSent follows a call that has emptied the buffers. Its client may have read it all and gone by now, so
+// wasAbandoned is from before the call.
+func (w *responseWriter) noteSent(wasAbandoned bool) {
+	w.isAnswered = !wasAbandoned && (w.hasNoBody || w.hasLength && w.unwritten == 0)
+}
 
 // hasMissedDeadline flushes if the deadline has passed, since a buffered answer would fail only after the handler.
 func (w *responseWriter) hasMissedDeadline() bool {
@@ -158,8 +171,8 @@ func (w *responseWriter) noteStatus(status int) {
 		return
 	}
 	w.hasStatus, w.hasFailed = true, isFailure(status) && !w.isAbandoned()
-	hasBody := w.asked.Method != http.MethodHead && status != http.StatusNoContent && status != http.StatusNotModified
-	if text := w.Header().Get("Content-Length"); text != "" && hasBody {
+	w.hasNoBody = w.asked.Method == http.MethodHead || status == http.StatusNoContent || status == http.StatusNotModified
+	if text := w.Header().Get("Content-Length"); text != "" && !w.hasNoBody {
 		length, err := strconv.ParseInt(text, 10, 64)
 		w.unwritten, w.hasLength = w.unwritten+length, err == nil && length >= 0
 	}
@@ -172,15 +185,23 @@ func (w *responseWriter) WriteHeader(status int) {
 
 func (w *responseWriter) Write(data []byte) (int, error) {
 	w.noteStatus(http.StatusOK)
+	isLast := len(data) >= unbufferedWriteBytes && int64(len(data)) == w.unwritten
+	wasAbandoned := isLast && w.isAbandoned()
 	count, err := w.ResponseWriter.Write(data)
-	w.unwritten -= int64(count)
+	if w.unwritten -= int64(count); isLast && err == nil {
+		w.noteSent(wasAbandoned)
+	}
 	return count, err
 }
 
 func (w *responseWriter) ReadFrom(source io.Reader) (int64, error) {
+	wasAbandoned := w.isAbandoned()
 	count, err := io.Copy(w.ResponseWriter, source)
 	if w.unwritten -= count; count > 0 {
 		w.noteStatus(http.StatusOK)
+	}
+	if count >= unbufferedCopyBytes && err == nil {
+		w.noteSent(wasAbandoned)
 	}
 	return count, err
 }
@@ -189,7 +210,12 @@ func (w *responseWriter) Flush() { w.FlushError() }
 
 func (w *responseWriter) FlushError() error {
 	w.noteStatus(http.StatusOK)
-	return http.NewResponseController(w.ResponseWriter).Flush()
+	wasAbandoned := w.isAbandoned()
+	err := http.NewResponseController(w.ResponseWriter).Flush()
+	if err == nil {
+		w.noteSent(wasAbandoned)
+	}
+	return err
 }
 
 func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {

@@ -1,11 +1,14 @@
 package switchback
 
 import (
+	"bufio"
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -58,6 +61,46 @@ func TestMiddleware(t *testing.T) {
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s recorded %v, not %v", name, got, c.want)
+		}
+	}
+}
+
+func TestACallerMayLeaveOnlyOnceItHasItsWholeAnswer(t *testing.T) {
+	for name, c := range map[string]struct {
+		bytes              int
+		isCopied, isCached bool
+		abandoned          float64
+	}{
+		"held back": {bytes: 5, abandoned: 1},
+		"written":   {bytes: unbufferedWriteBytes},
+		"copied":    {bytes: unbufferedCopyBytes, isCopied: true},
+		"no body":   {isCached: true},
+	} {
+		n, written := testNode(t), make(chan bool)
+		server := httptest.NewServer(n.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body := strings.Repeat("x", c.bytes)
+			w.Header().Set("Content-Length", strconv.Itoa(c.bytes))
+			switch {
+			case c.isCached:
+				w.WriteHeader(http.StatusNotModified)
+				w.(http.Flusher).Flush()
+			case c.isCopied:
+				io.CopyN(w, strings.NewReader(body), int64(c.bytes))
+			default:
+				io.WriteString(w, body)
+			}
+			close(written)
+			<-r.Context().Done()
+		})))
+		conn := must(net.Dial("tcp", server.Listener.Addr().String()))
+		io.WriteString(conn, "GET / HTTP/1.1\r\nHost: a\r\n\r\n")
+		if <-written; c.abandoned == 0 {
+			must(io.ReadAll(must(http.ReadResponse(bufio.NewReader(conn), nil)).Body))
+		}
+		conn.Close()
+		server.Close()
+		if got := heldRows(n)[0][1:]; !slices.Equal(got, []float64{0, c.abandoned}) {
+			t.Errorf("%s recorded %v", name, got)
 		}
 	}
 }

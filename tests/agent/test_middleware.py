@@ -442,6 +442,47 @@ def test_a_file_response_that_breaks_off_or_is_short_is_an_error(node, tmp_path,
     assert [row["error"] for row in node.rows] == [declared == 5 or kind == "broken stream"]
 
 
+@pytest.mark.parametrize("kind", [list, iter])
+@pytest.mark.parametrize("chunk", ["text", bytearray(b"text"), b"text", ""])
+def test_a_chunk_that_uwsgi_skips_is_an_error(node, kind, chunk):
+    def app(environ, start_response):
+        start_response("200 OK", [])
+        return kind([chunk])
+
+    list(WsgiMiddleware(app, node)({"uwsgi.version": b"2"}, lambda *_: None))
+    assert [row["error"] for row in node.rows] == [not isinstance(chunk, bytes) and chunk != ""]
+
+
+@pytest.mark.parametrize("state", ["closed", "short", "whole"])
+def test_a_file_that_uwsgi_cannot_send_whole_is_an_error(node, tmp_path, state):
+    def app(environ, start_response):
+        start_response("200 OK", [("Content-Length", "5" if state == "short" else "4")])
+        if state == "closed":
+            file.close()
+        return file
+
+    (tmp_path / "file").write_bytes(b"text")
+    with (tmp_path / "file").open("rb") as file:
+        WsgiMiddleware(app, node)({"wsgi.file_wrapper": lambda file: file}, lambda *_: None).close()
+    assert [row["error"] for row in node.rows] == [state != "whole"]
+
+
+@pytest.mark.parametrize("kind", [list, iter, lambda chunks: FileWrapper(io.BytesIO(*chunks))])
+@pytest.mark.parametrize("error", [TypeError, BrokenPipeError])
+def test_what_the_server_raises_as_it_sends_is_an_error_or_a_hang_up(node, kind, error):
+    def app(environ, start_response):
+        start_response("200 OK", [("Content-Length", "1")])
+        return kind([b"a"])
+
+    sent = WsgiMiddleware(app, node)({"wsgi.file_wrapper": FileWrapper}, lambda *_: None)
+    with pytest.raises(error), contextlib.closing(sent):
+        next(iter(sent))
+        raise error
+    assert [(row["error"], row["abandoned"]) for row in node.rows] == [
+        (error is TypeError, error is not TypeError)
+    ]
+
+
 def test_a_list_stays_a_list_and_ends_when_it_is_sent(node):
     body = WsgiMiddleware(lambda *_: [b"a"], node)({}, None)
     assert body == [b"a"] and not node.rows

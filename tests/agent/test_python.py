@@ -195,12 +195,12 @@ def test_track_records_under_the_stamp_of_the_evaluation(rig, node):
     def app(environ, start_response):
         client.track("case", None, TrackingEventDetails(2))
         start_response("200 OK", [])
-        return [client.get_string_value("e", "")]
+        return [client.get_string_value("e", "").encode()]
 
     (arm,) = WsgiMiddleware(app, node)({}, lambda *_: None)
     rows = stored(rig, node, "stamp_arm, metrics.error, stamp_block")
     assert rows[0] == (flag.value, 1, flag.flag_metadata["block"]) and [row[:2] for row in rows[1:]] == [
-        (arm, 0)
+        (arm.decode(), 0)
     ]
 
 

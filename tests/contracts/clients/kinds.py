@@ -2,6 +2,7 @@
 
 from typing import Literal, NamedTuple
 
+JDK = "jdk", "jdk-later"
 SERVLETS = "servlet", "servlet-writer", "servlet-async", "servlet-dispatch"
 
 
@@ -19,7 +20,7 @@ KINDS = {
     "python": Kind("src/switchback/node", "python", None, ("asgi", "wsgi")),
     "relayed-python": Kind("src/switchback/node/relayed", "python", "relay", ("asgi", "wsgi")),
     "go": Kind("clients/go", "go", "relay", ("net/http",)),
-    "java": Kind("clients/java", "java", "relay", ("jdk", *SERVLETS)),
+    "java": Kind("clients/java", "java", "relay", (*JDK, *SERVLETS)),
     "port": Kind("src/switchback/agent/apps", "port", "agent"),
 }
 RELAYED = tuple(each.driver for each in KINDS.values() if each.through == "relay")

@@ -6,14 +6,16 @@ from http.client import HTTPConnection, HTTPException
 
 import pytest
 
-from tests.contracts.clients.kinds import KINDS, SERVLETS
+from tests.contracts.clients.kinds import JDK, KINDS, SERVLETS
 from tests.relay.machine import PATIENT_S, told
 from tests.waiting import until
 
-SOUND = "200", "chunks", "pause", "304", "404", "HEAD"
-ERRORS = "408", "429", "500", "503", "raise", "break", "short", "drop"
-ABANDONED = "endless", "outlast"
-UNSEEN = {"jdk": {"drop", "outlast"}, **{server: {"outlast"} for server in SERVLETS}}
+SOUND = "200", "chunks", "pause", "304", "404", "HEAD", "linger", "cookie", "302"
+"""`linger` works on after its whole answer, until its caller has gone. The last two have 6 KB of headers."""
+ERRORS = "408", "429", "500", "503", "raise", "break", "short", "long", "drop", "refused", "misled"
+"""The last two hand the server an answer and a redirect that it will not send."""
+ABANDONED = "endless", "outlast", "stall"
+UNSEEN = dict.fromkeys(JDK, ("drop", "outlast", "stall")) | dict.fromkeys(SERVLETS, ("outlast", "stall"))
 """Java's servers tell of a hang-up only when a write fails. The JDK's tells nothing of a dropped request,
 which counts as unrecorded."""
 PAUSE_MS = 100
@@ -28,14 +30,14 @@ def succeeds(port, route, n):
             body = (response := connection.getresponse()).read()
         except (ConnectionError, HTTPException):
             return False
-        is_whole = len(body) == 5 * (route not in ("HEAD", "304"))
+        is_whole = len(body) == 5 * (route not in ("HEAD", "302", "304", "misled"))
         return is_whole and response.status < 500 and response.status not in (408, 429)
 
 
 def leave(port, route, n):
     with socket.create_connection(("127.0.0.1", port), PATIENT_S) as connection:
         connection.sendall(f"GET /{route}?{n} HTTP/1.1\r\nHost: a\r\n\r\n".encode())
-        if route == "endless":
+        if route != "outlast":
             connection.recv(1)
 
 

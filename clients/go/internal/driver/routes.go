@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"switchback"
@@ -40,6 +41,25 @@ func answer(w http.ResponseWriter, r *http.Request) {
 		return
 	case "short":
 		w.Header().Set("Content-Length", "6")
+	case "long":
+		w.Header().Set("Content-Length", "4")
+	case "refused", "misled":
+		w.WriteHeader(42)
+	case "cookie":
+		w.Header().Set("Set-Cookie", "a="+strings.Repeat("x", 6000))
+	case "302":
+		w.Header().Set("Location", "/"+strings.Repeat("x", 6000))
+		w.Header().Del("Content-Length")
+		w.WriteHeader(http.StatusFound)
+		return
+	case "linger", "stall":
+		if route == "stall" {
+			w.Header().Del("Content-Length")
+		}
+		io.WriteString(w, "fares")
+		http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+		return
 	case "pause":
 		time.Sleep(100 * time.Millisecond)
 	case "outlast":

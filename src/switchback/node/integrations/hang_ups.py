@@ -9,7 +9,7 @@ from switchback.node import unpatched
 
 
 def has_hung_up(environ: dict[str, Any]) -> bool:
-    """Ask before any of the answer is sent, since a client that has it all may leave."""
+    """Ask only before the whole answer is sent, since a client that has it all may leave."""
     with contextlib.suppress(KeyError, ValueError, SystemError):  # uWSGI refuses another thread so.
         if "uwsgi.version" in environ:
             connection = sys.modules["uwsgi"].connection_fd()

@@ -10,7 +10,13 @@ from itertools import count
 from switchback.agent.middleware import AsgiMiddleware, WsgiMiddleware, current
 
 PAUSE_S = 0.1
-STREAMED = "chunks", "break", "endless"
+STREAMED = "chunks", "break", "endless", "stall"
+LENGTHS = {"short": "6", "long": "4", "302": "0", "misled": "0"}
+HEADERS = {
+    "cookie": [("set-cookie", "a=" + "x" * 6000)],
+    "302": [("location", "/" + "x" * 6000)],
+    "misled": [("location", "/\0\N{EURO SIGN}")],
+}
 
 
 def begin(route, number):
@@ -19,13 +25,14 @@ def begin(route, number):
         current().metrics |= {"n": int(number), "treated": current().arm("eviction") != "control"}
     if route == "raise":
         raise RuntimeError("planted")
-    length = [] if route in STREAMED else [("content-length", "6" if route == "short" else "5")]
-    return int(route) if route.isdigit() else 200, length
+    length = [] if route in STREAMED else [("content-length", LENGTHS.get(route, "5"))]
+    status = int(route) if route.isdigit() else 302 if route == "misled" else 200
+    return status, length + HEADERS.get(route, [])
 
 
 def body(route):
-    for _ in count() if route == "endless" else range(route != "304"):
-        yield b"fares"
+    for _ in count() if route == "endless" else range(route not in ("302", "304", "misled")):
+        yield "fares" if route == "refused" else b"fares"
     if route == "break":
         raise RuntimeError("planted")
 
@@ -44,6 +51,8 @@ async def asgi(scope, receive, send):
         await asyncio.sleep(0)
         if current().client_left:
             return
+    while route in ("linger", "stall") and (await receive())["type"] != "http.disconnect":
+        pass
     await send({"type": "http.response.body"})
 
 
@@ -55,7 +64,15 @@ def wsgi(environ, start_response):
         select.select([environ["werkzeug.socket"]], [], [])
     time.sleep(PAUSE_S * (route in ("pause", "outlast")))
     start_response(f"{status} Planted", headers)
-    return body(route)
+    if route in ("linger", "stall"):
+        return lingering(environ["werkzeug.socket"])
+    return body(route) if route in STREAMED else list(body(route))
+
+
+def lingering(connection):
+    yield b"fares"
+    select.select([connection], [], [])
+    time.sleep(PAUSE_S)
 
 
 def listen(node, server):

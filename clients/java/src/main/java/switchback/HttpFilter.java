@@ -9,8 +9,8 @@ import java.util.List;
 /**
  * Makes a {@link Visit} of each request to the JDK's HTTP server. A handler gets it from {@link Visit#current}.
  *
- * <p>A handler that returns before it answers must keep the visit, and later give it a status and close it. If it
- * returns in the middle of its body, the visit ends when the body does. One that never does counts as unrecorded.
+ * <p>If a handler returns before its answer has ended, the visit ends when the answer does, on whichever thread.
+ * One that never does counts as unrecorded.
  */
 public final class HttpFilter extends Filter {
     private final Node node;
@@ -45,10 +45,9 @@ public final class HttpFilter extends Filter {
             Body body = new Body(exchange, visit);
             exchange.setStreams(null, body);
             chain.doFilter(exchange);
-            answersLater = exchange.getResponseCode() < 0;
+            answersLater = body.goesOn();
             if (!answersLater) {
                 visit.status(exchange.getResponseCode());
-                answersLater = body.goesOn();
             }
         } finally {
             if (answersLater) {
@@ -65,7 +64,7 @@ public final class HttpFilter extends Filter {
         private final OutputStream out;
         private final Visit visit;
         private volatile long writtenBytes;
-        private volatile boolean isClosed;
+        private volatile Thread writer;
         private volatile boolean hasEnded;
         private boolean endsVisit;
 
@@ -90,6 +89,9 @@ public final class HttpFilter extends Filter {
         @Override
         public void flush() throws IOException {
             watch(out::flush);
+            if (writtenBytes == declaredBytes()) { // The caller has it all, whether or not the handler closes it.
+                end();
+            }
         }
 
         @Override
@@ -98,18 +100,16 @@ public final class HttpFilter extends Filter {
                 visit.fail();
             }
             watch(out::close);
-            isClosed = true;
             end();
         }
 
-        /** Call it once the handler has sent its headers and returned. If true, the body's end closes the visit. */
+        /** Call it once the handler has returned. If true, the body's end closes the visit. */
         boolean goesOn() throws IOException {
-            if (!allowsBody() || declaredBytes() == 0) {
+            if (exchange.getResponseCode() >= 0 && (!allowsBody() || declaredBytes() == 0)) {
                 return false;
             }
-            if (!isClosed && !hasEnded && writtenBytes == declaredBytes()) {
-                flush(); // The caller then has it all, whether or not the handler closes it.
-                return false;
+            if (!hasEnded && writer == Thread.currentThread() && writtenBytes == declaredBytes()) {
+                flush();
             }
             synchronized (this) {
                 endsVisit = !hasEnded;
@@ -120,11 +120,12 @@ public final class HttpFilter extends Filter {
         private synchronized void end() {
             hasEnded = true;
             if (endsVisit) {
-                visit.close();
+                visit.status(exchange.getResponseCode()).close();
             }
         }
 
         private void count(int bytes) {
+            writer = Thread.currentThread();
             writtenBytes += bytes;
             long declared = declaredBytes();
             if (declared >= 0 && writtenBytes > declared) {
@@ -148,7 +149,7 @@ public final class HttpFilter extends Filter {
             try {
                 write.run();
             } catch (IOException error) {
-                if (exchange.getResponseCode() >= 0 && !isClosed && !visit.hasFailed()) {
+                if (exchange.getResponseCode() >= 0 && !hasEnded && !visit.hasFailed()) {
                     visit.status(exchange.getResponseCode()).abandon();
                 }
                 if (exchange.getResponseCode() >= 0) {

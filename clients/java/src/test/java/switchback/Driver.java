@@ -50,8 +50,8 @@ final class Driver {
             case "crash" -> throw new IllegalStateException("planted");
             case "listen" -> {
                 String server = command.getString("server", "");
-                yield server.equals("jdk")
-                        ? Routes.listen(node)
+                yield server.startsWith("jdk")
+                        ? Routes.listen(node, server.equals("jdk-later"))
                         : Class.forName("switchback.Servlets")
                                 .getDeclaredMethod("listen", Node.class, String.class)
                                 .invoke(null, node, server);

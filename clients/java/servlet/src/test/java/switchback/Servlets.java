@@ -2,6 +2,7 @@ package switchback;
 
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -84,6 +85,21 @@ final class Servlets extends HttpServlet {
         response.setCharacterEncoding("UTF-8");
         switch (route) {
             case "raise" -> throw new IllegalStateException("planted");
+            case "302", "misled" -> response.sendRedirect("/" + "x".repeat(route.equals("302") ? 6000 : 20_000));
+            case "cookie", "refused" -> { // It is left for the container to send.
+                response.addCookie(new Cookie("a", "x".repeat(route.equals("cookie") ? 6000 : 20_000)));
+                if (manner.equals("servlet-writer")) {
+                    response.getWriter().print(FIVE_BYTES);
+                } else {
+                    response.getOutputStream().write(new byte[5]);
+                }
+            }
+            case "linger" -> {
+                response.setContentLength(5);
+                write(response);
+                Routes.pauseIfAsked("pause");
+                response.flushBuffer();
+            }
             case "chunks", "break", "endless" -> {
                 do {
                     write(response);
@@ -95,7 +111,7 @@ final class Servlets extends HttpServlet {
             default -> {
                 Routes.pauseIfAsked(route);
                 response.setStatus(Routes.statusOf(route));
-                response.setHeader("Content-Length", route.equals("short") ? "6" : "5");
+                response.setHeader("Content-Length", Integer.toString(Routes.lengthOf(route)));
                 write(response);
             }
         }

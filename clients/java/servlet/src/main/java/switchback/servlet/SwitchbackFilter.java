@@ -51,7 +51,7 @@ public final class SwitchbackFilter implements Filter {
         if (request.getAttribute(ATTRIBUTE) instanceof WatchedRequest watched) {
             Runnable detach = watched.visit.attach();
             try {
-                pass(request, response, chain, watched.visit);
+                pass(request, response, chain, watched);
             } finally {
                 detach.run();
             }
@@ -59,7 +59,7 @@ public final class SwitchbackFilter implements Filter {
             WatchedRequest watched = new WatchedRequest(asked, (HttpServletResponse) response, node.visit());
             try {
                 request.setAttribute(ATTRIBUTE, watched);
-                pass(watched, watched.response, chain, watched.visit);
+                pass(watched, watched.response, chain, watched);
             } finally {
                 watched.visit.detach();
                 watched.endUnlessAsynchronous();
@@ -74,14 +74,19 @@ public final class SwitchbackFilter implements Filter {
         return request.getDispatcherType() == DispatcherType.REQUEST && !skipped.contains(path);
     }
 
-    private static void pass(ServletRequest request, ServletResponse response, FilterChain chain, Visit visit)
+    private static void pass(ServletRequest request, ServletResponse response, FilterChain chain, WatchedRequest watched)
             throws IOException, ServletException {
         DispatcherType dispatch = request.getDispatcherType();
+        boolean isOutermost = dispatch == DispatcherType.REQUEST || dispatch == DispatcherType.ASYNC;
+        int starts = watched.asynchronousStarts;
         try {
             chain.doFilter(request, response);
+            if (isOutermost && starts == watched.asynchronousStarts && !request.isAsyncStarted()) {
+                watched.response.sendIfHeadersAreLong();
+            }
         } catch (IOException | ServletException | RuntimeException | Error error) {
-            if (dispatch == DispatcherType.REQUEST || dispatch == DispatcherType.ASYNC) { // Others may be caught.
-                visit.fail();
+            if (isOutermost) { // Others may be caught.
+                watched.visit.fail();
             }
             throw error;
         }

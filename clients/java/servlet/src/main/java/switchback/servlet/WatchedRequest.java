@@ -15,6 +15,7 @@ import switchback.Visit;
 final class WatchedRequest extends HttpServletRequestWrapper implements AsyncListener {
     final Visit visit;
     final WatchedResponse response;
+    volatile int asynchronousStarts;
     private volatile boolean isListening;
 
     WatchedRequest(HttpServletRequest request, HttpServletResponse response, Visit visit) {
@@ -31,6 +32,7 @@ final class WatchedRequest extends HttpServletRequestWrapper implements AsyncLis
 
     @Override
     public AsyncContext startAsync(ServletRequest request, ServletResponse answer) {
+        asynchronousStarts++;
         return listenTo(super.startAsync(request, answer));
     }
 
@@ -62,6 +64,7 @@ final class WatchedRequest extends HttpServletRequestWrapper implements AsyncLis
 
     @Override
     public void onComplete(AsyncEvent event) {
+        response.sendIfHeadersAreLong();
         end();
     }
 

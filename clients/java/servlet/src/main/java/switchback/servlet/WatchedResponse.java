@@ -1,9 +1,12 @@
 package switchback.servlet;
 
 import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.WriteListener;
+import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
@@ -11,9 +14,15 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import switchback.Visit;
 
-/** Counts a body's bytes against its length. A write that fails is the only sign that the client has hung up. */
+/**
+ * Counts a body's bytes against its length. A write that fails is the only sign that the client has hung up.
+ *
+ * <p>A container refuses headers that are too long only as it sends them, and no filter runs after that. So an
+ * answer with long headers is sent from here.
+ */
 final class WatchedResponse extends HttpServletResponseWrapper {
     private static final long NO_LENGTH = -1;
+    private static final int LONG_HEADERS_CHARS = 4096; // Half of what Tomcat and Jetty allow by default.
 
     private final Visit visit;
     private final boolean isHead;
@@ -21,6 +30,7 @@ final class WatchedResponse extends HttpServletResponseWrapper {
     private volatile long declaredBytes = NO_LENGTH;
     private volatile long writtenBytes;
     private volatile long sentBytes;
+    private volatile long headerChars;
     private Body body;
     private Text text;
 
@@ -40,6 +50,40 @@ final class WatchedResponse extends HttpServletResponseWrapper {
         isCounted = false;
     }
 
+    /** Call it once the app has finished. */
+    void sendIfHeadersAreLong() {
+        if (hasLongHeaders() && isCounted && getStatus() >= SC_OK) {
+            sendEarly(this::closeBody);
+        }
+    }
+
+    /** The app hears of no failure. The container meets it again later, and answers as it would have. */
+    private void sendEarly(Write send) {
+        try {
+            send.run();
+        } catch (IOException error) {
+            noteHangUp();
+        } catch (RuntimeException error) {
+            visit.fail();
+        }
+    }
+
+    /** Beneath another filter's wrapper, the answer is still that filter's to change. */
+    private boolean hasLongHeaders() {
+        return headerChars > LONG_HEADERS_CHARS && !(getResponse() instanceof ServletResponseWrapper);
+    }
+
+    /** Unlike a flush, this lets the container work out the length. */
+    private void closeBody() throws IOException {
+        Closeable out;
+        try {
+            out = super.getOutputStream();
+        } catch (IllegalStateException hasWriter) {
+            out = super.getWriter();
+        }
+        out.close();
+    }
+
     private void declare(long bytes) {
         if (!isCommitted()) {
             declaredBytes = bytes;
@@ -47,6 +91,7 @@ final class WatchedResponse extends HttpServletResponseWrapper {
     }
 
     private void noteHeader(String name, String value) {
+        headerChars += String.valueOf(name).length() + String.valueOf(value).length();
         if ("Content-Length".equalsIgnoreCase(name)) {
             declare(value != null && value.matches("[0-9]{1,18}") ? Long.parseLong(value) : NO_LENGTH);
         }
@@ -77,6 +122,12 @@ final class WatchedResponse extends HttpServletResponseWrapper {
     }
 
     @Override
+    public void addCookie(Cookie cookie) {
+        noteHeader("Set-Cookie", cookie.getValue());
+        super.addCookie(cookie);
+    }
+
+    @Override
     public void setIntHeader(String name, int value) {
         noteHeader(name, Integer.toString(value));
         super.setIntHeader(name, value);
@@ -102,7 +153,16 @@ final class WatchedResponse extends HttpServletResponseWrapper {
 
     @Override
     public void sendRedirect(String location) throws IOException {
-        super.sendRedirect(location);
+        noteHeader("Location", location);
+        if (hasLongHeaders() && !isCommitted()) { // The container's own redirect cannot be sent early.
+            resetBuffer();
+            setStatus(SC_FOUND);
+            setContentLength(0);
+            super.setHeader("Location", location);
+            sendEarly(super::flushBuffer);
+        } else {
+            super.sendRedirect(location);
+        }
         forgetLength();
     }
 
