@@ -225,6 +225,7 @@ def test_an_experiment_is_resumed_with_the_nodes_that_lived_through_the_restore(
         shutil.rmtree(install.folder / "data")
         assert "switchback resume" in cli("restore", tmp_path / "backup", install.folder).stdout
         assert "`switchback resume e`" in cli("status").stdout
+        assert "forgot any halt" in cli("resume", "--all", check=False).stderr
         restored = seals("e")
         until(lambda: all(node.stats().connected for node in nodes))
         until(lambda: cli("resume", "e", check=False).returncode == 0)
@@ -239,7 +240,7 @@ def test_an_experiment_is_resumed_with_the_nodes_that_lived_through_the_restore(
     assert Client().get(f"/v1/experiments/e/clusters/cache-01/blocks/{end - 1}", type=Story).state == "lost"
     assert "Lost in a restore" in cli("blocks", "e").stdout
     results = json.loads(cli("results", "e", "--json").stdout)
-    assert results["seals"]["last_block"] > end and "lost blocks in" in str(results["notes"])
+    assert results["seals"]["last_block"] > end and "The servers lost blocks of" in results["headline"]
     assert "resume" in cli("history", "e").stdout
     cli("audit", "e")
     cli("export", "e", tmp_path / "export")

@@ -18,7 +18,7 @@ from switchback.cli import export_files
 from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.seal import LateNote
 from switchback.log.chain import Reports
-from switchback.schedule.changes import end_by_restore
+from switchback.schedule.changes import end_by_restore, resume
 from switchback.schedule.versions import History
 from switchback.server.scans import export_rows
 from switchback.server.scans.export import export
@@ -213,6 +213,11 @@ async def test_what_a_backup_had_of_a_lost_block_is_exported(store, a, tmp_path,
     export_files.write(tmp_path / "out", "a.parquet", chunks, tmp_path / "out/earlier/1")
     assert not (tmp_path / "out/earlier").exists()
     assert (await exported(store, msgspec.structs.replace(scan, end_block=sealed), tmp_path))[1] == counted
+
+    loss = msgspec.structs.replace(scan.history.loss, leases_end_us=T0 + (start + 20) * S)
+    resumed = resume({}, msgspec.structs.replace(scan.history, loss=loss), loss.leases_end_us, "me")
+    scan = msgspec.structs.replace(scan, history=resumed, lost_spans_us=tuple(resumed.lost_spans_us("a")))
+    assert (await exported(store, scan, tmp_path))[1] == [*counted, row]
 
 
 async def test_damage_in_a_lost_block_is_named_and_spares_the_sealed_ones(store, a, tmp_path, monkeypatch):

@@ -24,7 +24,7 @@ def breakdowns(panel: Panel, history: History, aside: Collection[int] = ()) -> l
     table = read_run(panel, history, aside)[0]
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
     labels = history.version_at(blocks.stop - 1).experiment.labels
-    kept, found = kept_blocks(blocks, {*aside, *history.lost_pairs()}), []
+    kept, found = kept_blocks(blocks, aside), []
     for label, values in labels.items():
         used = kept & kept_blocks(blocks, table.suspended_pairs) & _listed(history, blocks, label, values)
         by_value: ByValue = {

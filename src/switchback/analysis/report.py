@@ -237,6 +237,8 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     pairs: int = 0
     suspended_pairs: int = 0
     """How many of `pairs` the numbers leave out because treatment was suspended in them."""
+    lost_pairs: tuple[int, ...] = ()
+    """Those that the numbers leave out because the servers lost blocks in them. None of them is set aside."""
     planned_pairs: int | None = None
     needed_pairs: int | None = None
     """When undecided: how many more would give an 80% chance of a verdict, if the estimate is right."""

@@ -24,7 +24,7 @@ from switchback.analysis.estimates.ratios import ratio_series
 from switchback.analysis.inputs.bystanders import are_lookups, of_requests_alone, without_bystanders
 from switchback.analysis.inputs.from_series import as_made, from_series
 from switchback.analysis.inputs.neighbours import neighbours_in
-from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.panel import Panel, within
 from switchback.analysis.inputs.table import (
     ABANDONED,
     NO_ARM,
@@ -51,6 +51,7 @@ from switchback.analysis.verdicts.edits import (
     earlier_definitions,
 )
 from switchback.analysis.verdicts.halting_verdict import check_stored_halt
+from switchback.analysis.verdicts.lost import Reading, lost_in_pairs, readings, weigh_losses
 from switchback.analysis.verdicts.mixed_units import check_units
 from switchback.analysis.verdicts.paused import check_pauses
 from switchback.analysis.verdicts.set_aside import weigh_set_asides
@@ -86,7 +87,8 @@ def results(
     With `settles_within_us`, the run is judged as if its file had said that.
     """
     history = without_the_dropped(history)
-    case = weigh_set_asides(history, partial(_judged, panel, history, others, hidden, settles_within_us))
+    judge = partial(_judged, others, hidden, settles_within_us)
+    case = weigh_set_asides(history, partial(weigh_losses, panel, history, judge))
     case = case.with_numbers(winner=history.experiment.winner).checked(
         earlier_looks=check_earlier_looks(case, _before_edits(panel, history, others, settles_within_us)),
         settings=check_settings(case, history),
@@ -100,13 +102,9 @@ def results(
 
 
 def _judged(
-    panel: Panel,
-    history: History,
-    others: Sequence[History],
-    hidden: Collection[str],
-    declared_us: int | None,
-    aside: Collection[int],
+    others: Sequence[History], hidden: Collection[str], declared_us: int | None, reading: Reading
 ) -> tuple[Case, Table]:
+    panel, history, aside = reading
     table, seals, notes = read_run(panel, history, aside, others=others)
     table = replace(
         table, neighbours=tuple(each._replace(hidden=each.name in hidden) for each in table.neighbours)
@@ -208,7 +206,10 @@ def _before_edits(
         if after.first_block >= end or not (restarts or could_flatter(before.experiment, after.experiment)):
             continue
         then = History(
-            versions=history.versions[: before.number], suspensions=history.suspensions, pauses=history.pauses
+            versions=history.versions[: before.number],
+            suspensions=history.suspensions,
+            pauses=history.pauses,
+            gaps=history.gaps,
         )
         made = min(grid.block_at(after.created_us), after.first_block) // 2 * 2
         if made - _restart(then, made) < 2 * MIN_PAIRS:
@@ -217,23 +218,20 @@ def _before_edits(
         for until in {made - 4, made - 2, made, after.first_block}:
             if then.version_at(until - 1).experiment.settings_key != arms:
                 continue
-            verdicts = [*_verdicts_until(panel, then, others, until, aside, declared_us)]
-            if aside:  # It may clear a failed check, and never harm.
-                whole = _verdicts_until(panel, then, others, until, (), declared_us)
+            first, *fuller = readings(panel, then, aside) + (readings(panel, then, ()) if aside else [])
+            verdicts = [*_verdicts_until(first, others, until, declared_us)]
+            for reading in fuller:  # Leaving pairs out may clear a failed check, and never harm.
+                whole = _verdicts_until(reading, others, until, declared_us)
                 verdicts += [each for each in whole if each != "withheld"]
             # A failed check is about the blocks that it saw, so it ends with them when the run starts again.
             yield from ((after, each) for each in verdicts if each != "withheld" or until > start)
 
 
 def _verdicts_until(
-    panel: Panel,
-    history: History,
-    others: Sequence[History],
-    until: int,
-    aside: Collection[int],
-    declared_us: int | None,
+    reading: Reading, others: Sequence[History], until: int, declared_us: int | None
 ) -> Iterator[Verdict]:
     """At that block: the run's own, and those under its earlier definitions."""
+    panel, history, aside = reading
     table = read_run(panel, history, aside, until, others=others)[0]
     if table.pairs < MIN_PAIRS:
         return
@@ -245,7 +243,7 @@ def _verdicts_until(
 
 
 def pilot(panel: Panel, history: History) -> Pilot:
-    table, seals, _ = read_run(panel, history, set_aside_pairs(history))
+    table, seals, _ = read_run(panel, history, set_aside_pairs(history) | history.lost_pairs())
     last = history.version_at(seals.last_block if seals else 0).experiment
     return from_table(table, last.block_us, last.edges_us)
 
@@ -261,8 +259,9 @@ def read_run(
     """The run as a table, the seals in it, and notes on what was left out.
 
     `aside` numbers pairs, and `until` a block. Pairs with suspended requests count only `as_scheduled`.
+    A cluster has no arm in a pair that it lost, unless that pair is `aside`.
     """
-    last_block, lost = _last_block(history), history.lost_pairs()
+    last_block = _last_block(history)
     end = sealed_everywhere(history, panel.sealed_until) if until is None else until
     start = _restart(history, end)
     blocks = range(start, end)
@@ -276,10 +275,13 @@ def read_run(
     clusters = clusters or tuple(sorted(current.weights))
     tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)
     schedule, late = _schedule(history, clusters, blocks), panel.late(clusters, blocks)
-    treated = (schedule.arms == Arm.TREATMENT) * kept_blocks(blocks, {*aside, *lost})
+    if history.gaps:
+        lost = within({cluster: lost_in_pairs(history, cluster) for cluster in clusters}, clusters, blocks)
+        schedule.arms[lost & kept_blocks(blocks, aside)] = NO_ARM
+    treated = (schedule.arms == Arm.TREATMENT) * kept_blocks(blocks, aside)
     suspended = suspended_pairs(tallies.suspended * treated, tallies.whole * treated, start)
     suspended = frozenset() if as_scheduled else suspended
-    kept = kept_blocks(blocks, {*aside, *suspended, *lost})
+    kept = kept_blocks(blocks, {*aside, *suspended})
     requests, late_share = tallies.confirmed + tallies.excluded, ratio(late, late + tallies.whole)
     outlasted = schedule.where_begun([tallies.outlasted_control * kept, tallies.outlasted_treatment * kept])
     traffic = dict(zip(clusters, tallies.confirmed.sum(axis=1).tolist(), strict=True))
@@ -335,11 +337,6 @@ def read_run(
             f"An edit changed the arms, washout, coin or primary metric at block {start}, "
             "so earlier blocks are left out."
         )
-    if lost := {pair for pair in lost if 2 * pair in blocks}:
-        notes.append(
-            f"The servers lost blocks in {len(lost):,} of {table.pairs:,} pairs, which `switchback blocks` "
-            "names. The numbers leave those pairs out."
-        )
     if history.halted_us is not None and last_block < history.experiment.blocks:
         notes.append(
             "The experiment was halted. Only earlier pairs count, with the wider interval of an early look."
@@ -367,7 +364,7 @@ def _series(
     panel: Panel, history: History, experiment: Experiment, table: Table, aside: Collection[int]
 ) -> dict[str, Series]:
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
-    series, kept = {}, kept_blocks(blocks, {*aside, *table.suspended_pairs, *history.lost_pairs()})
+    series, kept = {}, kept_blocks(blocks, {*aside, *table.suspended_pairs})
     for name, metric in experiment.metrics.items():
         if metric.ratio is None:
             earlier = (version.experiment.metrics.get(name, metric) for version, _ in history.spans())

@@ -85,7 +85,9 @@ def pause(
 
 @click.command()
 @click.argument("name", required=False)
-@click.option("--all", "everything", is_flag=True, help="Every experiment that is paused.")
+@click.option(
+    "--all", "everything", is_flag=True, help="Every paused experiment, unless a restore stopped it."
+)
 @json_option
 def resume(name: str | None, everything: bool, as_json: bool) -> None:
     """Lift an experiment's pauses, or the stop that a restore made."""

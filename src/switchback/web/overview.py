@@ -26,7 +26,7 @@ from switchback.schedule.versions import History
 from switchback.schedule.views import Summary, schedule_view
 from switchback.schedule.withdrawn import withdrawn_in
 from switchback.wording import states
-from switchback.wording.verdicts import pairs_set_aside
+from switchback.wording.verdicts import pairs_left_out
 
 MAX_GRID_CELLS = 1_000_000
 """Past this, the grid has only the latest blocks."""
@@ -64,9 +64,9 @@ def findings(
     found = results(panel, history, others, hidden)
     return Findings(
         found,
-        past_looks(read_run(panel, history, pairs_set_aside(found), others=others)[0]),
+        past_looks(read_run(panel, history, pairs_left_out(found), others=others)[0]),
         _grid(panel, history),
-        breakdowns(panel, history, pairs_set_aside(found)),
+        breakdowns(panel, history, pairs_left_out(found)),
     )
 
 

@@ -153,12 +153,18 @@ def left_out(results: Results) -> list[LeftOut]:
     spans = []
     if results.seals and results.seals.first_block:
         spans.append(LeftOut(0, results.seals.first_block, _why_earlier(results)))
-    for pair in pairs_set_aside(results):
-        if spans and spans[-1][1:] == (2 * pair, "set aside"):
+    for pair in pairs_left_out(results):
+        why = "with lost blocks" if pair in results.lost_pairs else "set aside"
+        if spans and spans[-1][1:] == (2 * pair, why):
             spans[-1] = spans[-1]._replace(end_block=2 * pair + 2)
         else:
-            spans.append(LeftOut(2 * pair, 2 * pair + 2, "set aside"))
+            spans.append(LeftOut(2 * pair, 2 * pair + 2, why))
     return spans
+
+
+def pairs_left_out(results: Results) -> list[int]:
+    """Apart from those in which treatment was suspended."""
+    return sorted({*pairs_set_aside(results), *results.lost_pairs})
 
 
 def pairs_set_aside(results: Results) -> tuple[int, ...]:
@@ -180,13 +186,15 @@ def omissions(results: Results) -> str:
         parts.append(f"{count(aside, 'pair')} that {'was' if aside == 1 else 'were'} set aside")
     if suspended := results.suspended_pairs:
         parts.append(f"{count(suspended, 'pair')} in which treatment was suspended or paused")
+    if lost := len(results.lost_pairs):
+        parts.append(f"{count(lost, 'pair')} in which blocks were lost")
     return f"This leaves out {', and '.join(parts)}." if parts else ""
 
 
 def evidence(results: Results) -> str:
     if results.ranking and not results.winner:
         return f"From {count(results.ranking.blocks, 'block')} of the screen."
-    used = results.pairs - results.suspended_pairs - len(pairs_set_aside(results))
+    used = results.pairs - results.suspended_pairs - len(pairs_left_out(results))
     pairs = count(used, "pair")
     if results.planned_pairs is not None and not results.running and results.look != "final":
         return f"From {pairs} of blocks. It did not stop at its planned end, so this counts as an early look."

@@ -55,4 +55,6 @@ def _blind_spot(biases: Biases) -> tuple[str, str]:
     why = f"The whole fleet has not stayed on treatment long enough to show its effect after {horizon}."
     if biases.table.holds_to_come:
         return why, "Let the experiment run into its long holds."
+    if biases.table.settles_within_us is not None:
+        return why, "Run for some days with the default `coin` and `hold`, and with no pause in the holds."
     return why, f"{_SETTLES} Otherwise run for some days with the default `coin` and `hold`."

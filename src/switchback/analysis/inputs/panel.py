@@ -5,6 +5,7 @@ sums stay by slice, cluster and block, laid out so that the analysis reads them 
 one thread.
 """
 
+import copy
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import compress
 from typing import Any
@@ -28,6 +29,7 @@ from switchback.analysis.inputs.panel_parts import (
 from switchback.analysis.inputs.table import Floats, Integers, Series, Totals
 from switchback.ledger.seal import Seal
 from switchback.schedule.experiment import Metric
+from switchback.spans import Spans
 
 _DIGEST_WORDS = 4
 _TALLY_FIELDS = len(Tallies._fields)
@@ -83,6 +85,7 @@ class Panel:
         self._causes = {"": 0}
         self._late: Mapping[str, Mapping[int, int]] = {}
         self._metrics: dict[str, tuple[_Grid, PairHistograms]] = {}
+        self._blank: Mapping[str, Spans] = {}
 
     @classmethod
     def of(cls, seals: Iterable[Seal]) -> "Panel":
@@ -91,6 +94,12 @@ class Panel:
             builder.add(seal, seal.digest())
         panel.merge(builder.build())
         return panel
+
+    def without(self, blocks: Mapping[str, Spans]) -> "Panel":
+        """For reading, with no measurements in these clusters' blocks. Histograms keep every whole pair."""
+        view = copy.copy(self)
+        view._blank = blocks
+        return view
 
     def merge(self, part: PanelPart) -> None:
         """No seal may be in two parts."""
@@ -137,7 +146,7 @@ class Panel:
             for block, count in self._late.get(cluster, {}).items():
                 if block in blocks:
                     counts[row, block - blocks.start] = count
-        return counts
+        return counts * ~within(self._blank, clusters, blocks) if self._blank else counts
 
     def sealed_until(self, cluster: str, blocks: range) -> int:
         """The first of these blocks that the cluster has not sealed, or their end."""
@@ -246,5 +255,17 @@ class Panel:
             order = list(dict.fromkeys((*clusters, *self._rows)))
             for each in self._grids():
                 each.reorder([self._rows[cluster] for cluster in order])
-            self._rows = {cluster: row for row, cluster in enumerate(order)}
-        return grid.view(len(clusters), blocks)
+            self._rows |= {cluster: row for row, cluster in enumerate(order)}
+        values = grid.view(len(clusters), blocks)
+        if not self._blank or grid in (self._sealed, self._digests):
+            return values
+        return np.asarray(values * ~within(self._blank, clusters, blocks))
+
+
+def within(spans: Mapping[str, Spans], clusters: Sequence[str], blocks: range) -> NDArray[np.bool_]:
+    """By cluster and block."""
+    flags = np.zeros((len(clusters), len(blocks)), bool)
+    for row, cluster in enumerate(clusters):
+        for span in spans.get(cluster, ()):
+            flags[row, slice(*(max(edge - blocks.start, 0) for edge in span))] = True
+    return flags

@@ -1,6 +1,7 @@
 """Values in a verdict's sentences. `results` imports this, so keep it light."""
 
 import math
+from collections.abc import Sequence
 from decimal import Decimal
 
 from msgspec.structs import replace
@@ -49,3 +50,7 @@ def from_to(row: MetricResult | LabelEffect) -> str:
     apart = abs(ends[1] - ends[0])
     digits = min(2 + round(math.log10(max(*map(abs, ends), apart) / apart)), 9) if apart else 3
     return "from " + " to ".join(amount(end, unit, digits) + mark for end in ends)
+
+
+def first_of(names: Sequence[str], most: int = 5) -> str:
+    return ", ".join(names[:most]) + f" and {len(names) - most} more" * (len(names) > most)

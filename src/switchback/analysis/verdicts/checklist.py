@@ -41,6 +41,7 @@ OF_THE_RUN = (
     "settings",
     "suspicion",
     "suspended_pairs",
+    "lost_pairs",
     "pauses",
     "unreported",
     "set_aside",

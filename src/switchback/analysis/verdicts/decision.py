@@ -42,7 +42,7 @@ LIMITS = (
 
 _OF_A_HISTORY = (
     *("stored_halt", "open_harm", "screen", "harm_watch", "units", "vanished", "edits", "earlier_looks"),
-    *("settings", "suspicion", "suspended_pairs", "pauses", "unreported", "set_aside"),
+    *("settings", "suspicion", "suspended_pairs", "lost_pairs", "pauses", "unreported", "set_aside"),
 )
 """A table by itself was never halted, suspended or edited, and lists only the clusters that it has."""
 

@@ -69,6 +69,8 @@ def remedy_for(table: Table, row: MetricResult, needed: int | None) -> str:
     if row.launch.low is None and row.low is not None and not table.settles_in_washout:
         if table.holds_to_come:
             return "The long holds will settle it."
+        if table.settles_within_us is not None:
+            return "A new run with unbroken holds as long as `settles_within` would settle it."
         return "`settles_within`, or the default schedule's long holds, would settle it."
     if not needed:
         return ""

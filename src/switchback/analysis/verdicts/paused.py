@@ -11,6 +11,7 @@ But harm that a pause prevented is in no number, and people pause when things ar
 """
 
 from switchback.analysis.report import Results
+from switchback.analysis.verdicts.amounts import first_of
 from switchback.analysis.verdicts.checklist import PASSED, Finding
 from switchback.clock import SECOND_US
 from switchback.schedule.durations import format_duration
@@ -19,7 +20,6 @@ from switchback.schedule.pause_costs import pause_notes, takes_treatment
 from switchback.schedule.pauses import Pause
 from switchback.schedule.versions import History
 from switchback.spans import Span, Spans, common, length, union
-from switchback.wording.format import listed
 
 FEW_SPELLS = 3
 """As many as can be set aside."""
@@ -47,7 +47,7 @@ def check_pauses(found: Results, history: History) -> Finding:
     ]:
         return Finding(
             objection="delays",
-            cause=f"treatment was paused on {listed(untried)} for most of the run",
+            cause=f"treatment was paused on {first_of(untried)} for most of the run",
             remark=remark,
             reasons=("Too little shows what treatment does there.",),
             next_steps=("Resume it and let it run for longer, or run a new experiment.",),

@@ -7,13 +7,13 @@ import numpy as np
 
 from switchback.analysis.inputs.table import NO_ARM, Flags, Table
 from switchback.analysis.report import MIN_PAIRS, Results
+from switchback.analysis.verdicts.amounts import first_of
 from switchback.analysis.verdicts.checklist import PASSED, Finding
 
 MOST_UNREPORTED = 0.05
 """Of the stated weight. Up to this, the first line names the clusters that it does not cover."""
 MOST_GONE_QUIET = 0.5
 """The same for clusters that gave numbers before they went quiet, as when one is drained for good."""
-_NAMED = 5
 
 
 def check_unreported(numbers: Results, table: Table, weights: Mapping[str, float]) -> Finding:
@@ -22,7 +22,7 @@ def check_unreported(numbers: Results, table: Table, weights: Mapping[str, float
         return PASSED
     silent.sort(key=lambda name: -weights[name])
     share = sum(map(weights.__getitem__, silent)) / sum(weights.values())
-    names = ", ".join(silent[:_NAMED]) + f" and {len(silent) - _NAMED} more" * (len(silent) > _NAMED)
+    names = first_of(silent)
     cause = f"too little was measured in {names}, with {share:.1%} of the stated weight"
     reason = f"The numbers leave out part of the fleet: {cause}."
     pairs = dict(zip(table.clusters, _measured(table).sum(axis=1), strict=True))

@@ -174,12 +174,17 @@ def routes(
 
     @open_to_teams
     async def resume_all(request: web.Request, body: ResumeRequest) -> Resumed:
-        """Resume every experiment that is paused."""
+        """Resume every experiment that is paused. One that a restore stopped is resumed only by its name."""
         now_us, found = catalog.known_now().middle_us, Resumed([], [], [])
         for name, history in list(catalog.within(caller(request).scope).histories.items()):
             is_retry = any(each.lifted_in == body.request for each in history.pauses)
-            is_paused = history.paused(now_us) or history.can_resume or catalog.unstored_pauses(name)
-            if is_retry or (is_paused and now_us < history.experiment.end_us):
+            is_paused = history.paused(now_us) or catalog.unstored_pauses(name)
+            if history.can_resume and now_us < history.experiment.end_us:
+                found.refused.append(
+                    f"A restore stopped {name}, and forgot any halt that followed the backup. "
+                    f"If there was none, run `switchback resume {name}`."
+                )
+            elif is_retry or (is_paused and now_us < history.experiment.end_us):
                 try:
                     one = await lift(name, caller(request), body.request)
                 except InputError as error:

@@ -216,14 +216,22 @@ def _losses_of(scan: Scan) -> Iterator[tuple[dict[int, BlockPlan], int]]:
     """The scan's blocks that each rollback, `give-up` or restore lost, with the time of any restore."""
     history, cluster = scan.history, scan.cluster
     gaps = replace(history, gaps=tuple(gap for gap in history.gaps if gap.cause != "restore"))
-    losses = [({cluster: first}, end, sys.maxsize) for first, end in gaps.gaps_in(cluster)]
+    restores_us = {each.until_us: each.from_us for each in history.pauses if each.is_restore}
+    losses = [
+        (gap.first_blocks, gap.end_block, restores_us.get(gap.created_us, gap.created_us))
+        for gap in history.gaps
+        if gap.cause == "restore"
+    ]
+    losses += [({cluster: first}, end, sys.maxsize) for first, end in gaps.gaps_in(cluster)]
     if loss := history.loss:
         losses.append((loss.first_blocks, history.blocks, loss.restored_us))
-    schedule = Schedule(replace(history, gaps=()))
+    schedule, given = Schedule(replace(history, gaps=())), set[int]()
     for first_blocks, end, restored_us in losses:
         first, end = max(scan.first_block, first_blocks.get(cluster, end)), min(end, scan.end_block)
-        if plans := schedule.plans(cluster, first, min(restored_us, history.experiment.start_of(end) - 1)):
-            yield {plan.block: plan for plan in plans}, restored_us
+        plans = schedule.plans(cluster, first, min(restored_us, history.experiment.start_of(end) - 1))
+        if new := {plan.block: plan for plan in plans or () if plan.block not in given}:
+            given.update(new)
+            yield new, restored_us
 
 
 async def _gather_lost(
