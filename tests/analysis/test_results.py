@@ -149,6 +149,12 @@ def test_a_metric_that_nobody_records_is_named() -> None:
     assert "record a number named exactly latency_ms" in step
 
 
+def test_nobody_is_told_to_record_a_metric_that_agents_make_from_series() -> None:
+    history = History.begin(experiment(metrics={"latency_ms": Metric("lower", series="latency_seconds")}))
+    (step,) = answer((replace(seal, metrics={}) for seal in SEALS), history).next_steps
+    assert "create --check" in step and "record a number" not in step
+
+
 @pytest.mark.parametrize("count", [None, 100])
 def test_missing_spans_in_one_arm_withhold_every_statistic(count: int | None) -> None:
     def silenced(seal: Seal) -> Seal:

@@ -151,7 +151,12 @@ def _metric(
                 "Check that nodes are in these clusters (`switchback status`), and record a number named "
                 f"exactly {names}. `switchback blocks` counts what they sent, and what was excluded."
             )
-            if name == ABANDONED and measure.invalid.any():
+            if metric.series:
+                step = (
+                    f"Run `switchback create --check FILE`. It shows what the selector of {name} reads, or "
+                    "why agents do not count that, as when two jobs scrape one process."
+                )
+            elif name == ABANDONED and measure.invalid.any():
                 step = "Make the middleware the outermost layer of the ASGI app, so that it sees a hang-up."
             blank = replace(blank, next_steps=(step,))
         reasons = (few, ALL_LEFT_OUT) if _all_left_out(measure.table) else (few,)
