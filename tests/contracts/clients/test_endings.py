@@ -87,17 +87,24 @@ def misjudged(kind, *, has_status):
     return set() if has_status else NEED_THE_STATUS_IN.get(kind, set())
 
 
+def endings_of(kind, *, has_status):
+    """A Go process that dies of a signal at once has no time to say that it had one."""
+    is_untold = kind in NEED_THE_STATUS_IN and not has_status
+    return {
+        n: steps for n, steps in (FAILING | HEALTHY).items() if not (is_untold and "linger SIGTERM" in steps)
+    }
+
+
 def test_just_the_failing_ends_are_deaths(fleet, platform, kind):
-    wrong = misjudged(kind, has_status=KERNEL_TELLS)
-    assert play(fleet, platform, FAILING | HEALTHY) == sorted(FAILING.keys() ^ wrong)
+    wrong, endings = misjudged(kind, has_status=KERNEL_TELLS), endings_of(kind, has_status=KERNEL_TELLS)
+    assert play(fleet, platform, endings) == sorted(FAILING.keys() ^ wrong)
 
 
 @pytest.mark.parametrize("kind", NEED_THE_STATUS_IN)
 def test_where_the_kernel_tells_no_status_an_end_is_in_order_only_if_that_is_known(fleet, platform, kind):
-    """A Go process that dies of a signal at once has no time to say that it had one."""
     fleet.stop_relay()
     fleet.start_relay(program=BLIND_RELAY)
-    endings = {name: steps for name, steps in (FAILING | HEALTHY).items() if "linger SIGTERM" not in steps}
+    endings = endings_of(kind, has_status=False)
     assert play(fleet, platform, endings) == sorted(FAILING.keys() ^ misjudged(kind, has_status=False))
 
 
