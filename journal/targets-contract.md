@@ -56,3 +56,21 @@ ones that control's own policy may evict. But control's next block starts on a c
 A healthy run takes 140 s for each driver, with a deploy, a reboot and a scaling in. Its blocks are 8 s long, so those come in the washout.
 For deploy tools, a second namespace gets the same deploys and no experiment, and both must end with the same objects and the same managers.
 Helm is real, both on the server and with its three-way patch. Argo CD and Flux are a forced apply, and `kubectl apply` is that patch.
+
+## Crashes that nothing reported
+
+Two treatments that crashed in every block still shipped: a process behind `--apply` and `--read` (3 runs of 3), and pods that exited with 139 on each SIGTERM (2 of 2).
+
+Only a target that counted its own lookups was watched. Now any that names its instance is, except while the agent's own write may be restarting it. Counting those
+restarts too was rejected on paper, since they follow flips, which is what the check looks for. The crashing run now has 12 deaths against 0 and is withheld.
+One whose `--apply` restarts it at each flip has none, and ships.
+
+A pod is stopped at the start of the next block, which may have the other arm.
+
+| Where its crash counts | Verdict |
+|---|---|
+| When it is seen | It blames the other arm at each flip. On paper only. |
+| Dated back to its own block | That may be sealed. To prevent it, every seal would wait for a rollout. On paper only. |
+| In the next block that serves its settings | Chosen: 7 deaths against 0 in 16 blocks, and withheld. An arm's last crash is not in the run, and a later experiment on the same settings may get it. |
+
+An exit with 1 counts only in a container that has also stopped with 0. Otherwise a program that always exits so would lose whichever arm scales in more. Such a program shipped.

@@ -1,4 +1,4 @@
-"""A cache that counts its own lookups is watched for crashes, so an experiment that has no app can ship."""
+"""A target that names its instance is watched for crashes, whether it or an app measures."""
 
 import json
 import os
@@ -43,10 +43,29 @@ def test_each_outage_is_one_death_at_the_last_good_reading(readings, alive_s):
     assert any(deaths is not None for deaths in told)
 
 
-def test_a_target_that_counts_nothing_is_not_said_to_be_watched():
+ONE, TWO, NAMELESS = (Reading({}, instance=each) for each in (1, 2, None))
+
+
+def test_a_target_that_names_no_instance_is_not_said_to_be_watched():
     crashes = Crashes("pool")
-    readings = Reading({}, instance=1), Reading({}, instance=2), FAILED, FAILED
-    assert [crashes.see(each, 0, 0) for each in readings] == [None] * 4
+    assert [crashes.see(each, 0, 0) for each in (NAMELESS, NAMELESS, FAILED, FAILED)] == [None] * 4
+
+
+@pytest.mark.parametrize(
+    ("readings", "during_write", "alive_s"),
+    [
+        pytest.param([ONE, ONE, TWO], [], [1], id="it crashes"),
+        pytest.param([ONE, NAMELESS, NAMELESS, TWO], [], [0], id="none runs for a while"),
+        pytest.param([ONE, TWO, TWO], [1], [], id="a write restarts it"),
+        pytest.param([ONE, FAILED, FAILED, NAMELESS, TWO, TWO], [1, 2, 3, 4], [], id="slowly"),
+        pytest.param([ONE, TWO, ONE], [1], [1], id="it crashes once the write is read back"),
+        pytest.param([ONE, FAILED, TWO], [2], [0], id="it had crashed before the write"),
+    ],
+)
+def test_a_restart_is_a_death_unless_the_agent_caused_it(readings, during_write, alive_s):
+    see = Crashes("pool").see
+    told = [see(each, at * S, at * S, is_restarting=at in during_write) for at, each in enumerate(readings)]
+    assert [death.alive_us / S for deaths in told for death in deaths or ()] == alive_s
 
 
 def test_a_seal_has_the_crash_of_a_cache(rig, cache):

@@ -350,3 +350,21 @@ def test_a_silent_api_server_holds_up_neither_a_reading_nor_a_watch(shop, monkey
             next(target.api.watch_pods("app", "1"))
     finally:
         shop.plane.api_server.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.wall_clock
+def test_nothing_serves_while_pods_of_an_earlier_selector_run(shop):
+    shop.deploy(manifest := workload(replicas=1))
+    target = shop.target()
+    until(lambda: serves(target, pool=8))
+    (left,) = shop.plane.call(shop.path("ReplicaSet", ""))["items"]
+    shop.plane.call(shop.path(), method="DELETE", propagationPolicy="Orphan")
+    until(lambda: not shop.plane.call(shop.path(name=""))["items"])
+    manifest["spec"]["selector"]["matchLabels"]["v"] = "2"
+    manifest["spec"]["template"]["metadata"]["labels"]["v"] = "2"
+    shop.sync(manifest)
+    until(lambda: len(shop.pools()) == 2)
+    assert (reading := target.read()).unserved and "earlier selector" in reading.waits_for
+    path = shop.path("ReplicaSet", left["metadata"]["name"])
+    shop.plane.call(path, {"spec": {"replicas": 0}}, kind="merge")
+    until(lambda: serves(target, pool=8))

@@ -57,6 +57,42 @@ def test_each_death_counts_once(deaths, seen):
     assert died == ["fares-0"] * deaths
 
 
+def ended(code):
+    return {"terminated": {"exitCode": code}}
+
+
+@pytest.mark.parametrize(
+    ("control", "treatment", "deaths"),
+    [
+        (0, 139, {"C": 0, "T": 2}),
+        (1, 134, {"C": 0, "T": 2}),
+        (0, 2, {"C": 0, "T": 2}),
+        (139, 0, {"C": 3, "T": 0}),
+        (1, 1, {"C": 0, "T": 0}),
+        (0, 143, {"C": 0, "T": 0}),
+        (0, 137, {"C": 0, "T": 0}),
+    ],
+)
+def test_a_crash_on_being_stopped_is_told_once_and_under_the_arm_that_it_served(control, treatment, deaths):
+    pods, found = Pods(None, Ref("statefulset", "fares"), ""), {"C": 0, "T": 0}
+    for arm in "CTCTTCC":
+        pods._see([pod(RUNNING)], gone=())
+        found[arm] += len(pods.take_deaths({"pool": arm}))
+        last = pod(ended(control if arm == "C" else treatment), deleted=True)
+        pods._see([last], gone=())
+        pods._see([last], gone=[last.uid])
+        assert not pods.take_deaths()
+    assert found == deaths
+
+
+def test_a_pod_that_was_dead_before_it_was_deleted_dies_once():
+    pods, died = Pods(None, Ref("statefulset", "fares"), ""), []
+    for each in pod(RUNNING), pod(ended(139)), pod(ended(139), deleted=True):
+        pods._see([each], gone=())
+        died += pods.take_deaths({"pool": 8})
+    assert died == ["fares-0"]
+
+
 OURS, MOUNT = {"name": "fares"}, {"volumeMounts": [{"name": "v"}]}
 ALL_KEYS = {"envFrom": [{"configMapRef": OURS}]}
 

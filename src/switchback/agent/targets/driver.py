@@ -198,9 +198,10 @@ class Driver:
     def _note_deaths(self, observed: Reading | TargetError, began_us: int, ended_us: int) -> None:
         """A server that has two addresses dies once, under the one that drives it."""
         spool = self._stream.spool
+        restarting = self._watch.orders.spec.apply_may_restart and bool(self._state.settings_in(*UNSETTLED))
         if isinstance(observed, Reading) and observed.deaths is not None:
             spool.note_deaths(*(Death(each[-128:], began_us, ended_us) for each in observed.deaths))
-        elif (own := self._crashes.see(observed, began_us, ended_us)) is not None:
+        elif (own := self._crashes.see(observed, began_us, ended_us, is_restarting=restarting)) is not None:
             spool.note_deaths(*(() if self._membership.twin else own))
 
     def _outwait_last_watchdog(self, observed: Reading | TargetError, now_us: int) -> None:

@@ -1,6 +1,6 @@
 """Each kind of target as data, so that the watchdog's process can open the same one."""
 
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, ClassVar
 
 import msgspec
 
@@ -20,6 +20,8 @@ class _Spec(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     """That is known of it, and is not just patience. So the washout must cover it."""
     restarts: bool = False
     """A change may restart something, so it is applied anew for each block or long hold."""
+    apply_may_restart: ClassVar[bool] = True
+    """Declared or not. If it cannot, a restart during a change is a crash."""
 
 
 class ValkeySpec(_Spec, frozen=True):
@@ -28,6 +30,7 @@ class ValkeySpec(_Spec, frozen=True):
     parameters: dict[str, str]
     may_move: bool = True
     """Or else the address is the server's own, as its deployment lists it."""
+    apply_may_restart: ClassVar[bool] = False
 
     def open(self) -> Valkey:
         return Valkey(self.url, self.password, self.parameters, self.timeout_s, self.may_move)

@@ -70,7 +70,9 @@ class KubernetesObject(ABC):
 
     def read(self, interrupted: threading.Event | None = None) -> Reading:
         reading = self.api.in_time(self._read)
-        return reading._replace(deaths=tuple(pod for each in self._followed for pod in each.take_deaths()))
+        serving = None if reading.converging else reading.values
+        deaths = tuple(pod for each in self._followed for pod in each.take_deaths(serving))
+        return reading._replace(deaths=deaths)
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
         self._marked -= change.values.keys()

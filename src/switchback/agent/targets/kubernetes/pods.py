@@ -1,7 +1,7 @@
 """A workload's pods, kept current by a watch, and the deaths of their containers.
 
 A crash, an OOM kill and an eviction by the kubelet are deaths, whatever the exit code. A pod that is deleted,
-or whose node shuts down, was told to stop.
+or whose node shuts down, was told to stop. stops.py says when the end of such a pod is a death.
 
 A watch that ends for any reason is replaced by a new list at the next reading. Deaths are the growth of
 counts in each pod's status, so those of that gap are found late, and none twice.
@@ -16,6 +16,8 @@ from typing import NamedTuple
 from switchback.agent.targets.kubernetes.api import FAILURES, Api
 from switchback.agent.targets.kubernetes.names import DEPLOYMENT, STATEFUL_SET, Ref
 from switchback.agent.targets.kubernetes.paths import Json, find
+from switchback.agent.targets.kubernetes.stops import Stops
+from switchback.node.stamper import Settings
 
 PRIMARY = "-primary"
 """Flagger serves from a copy of a Deployment, and adds this to its name and to one of its labels."""
@@ -39,6 +41,9 @@ class Pod(NamedTuple):
     waits_for: str
     restarts: int
     deaths: int
+    told_to_stop: bool
+    exit_codes: dict[str, int]
+    """Of the containers that have ended since it was told to, but for those that `deaths` has."""
 
     def may_serve(self, now: datetime) -> bool:
         """One that is being deleted may still drain its connections."""
@@ -58,9 +63,14 @@ def pod_of(whole: Json) -> Pod:
     spec["volumes"] = whole["spec"].get("volumes", [])
     ends = metadata.get("deletionTimestamp")
     told_to_stop = bool(ends) or find(conditions, ("DisruptionTarget", "status")) == "True"
-    dead = (
-        1 if status.get("reason") == "Evicted" else sum(_is_dead(each, told_to_stop) for each in containers)
-    )
+    is_evicted = status.get("reason") == "Evicted"
+    dead = 1 if is_evicted else sum(_is_dead(each, told_to_stop) for each in containers)
+    exit_codes = {
+        each.get("name", ""): end["exitCode"]
+        for each in containers
+        if told_to_stop and not is_evicted and not _is_dead(each, told_to_stop)
+        if (end := find(each, ("state", "terminated")))
+    }
     return Pod(
         uid=metadata["uid"],
         name=metadata["name"],
@@ -74,6 +84,8 @@ def pod_of(whole: Json) -> Pod:
         waits_for=next(filter(None, reasons), ""),
         restarts=(restarts := sum(each.get("restartCount", 0) for each in containers)),
         deaths=restarts + dead,
+        told_to_stop=told_to_stop,
+        exit_codes=exit_codes,
     )
 
 
@@ -104,6 +116,7 @@ class Pods:
         """None while nothing follows them."""
         self._died: list[str] | None = None
         """None until the first list, whose deaths are from before the agent."""
+        self._stops = Stops()
 
     def current(self) -> list[Pod]:
         """Those that may be serving."""
@@ -124,9 +137,13 @@ class Pods:
         with self._lock:
             return [pod for pod in self._copies.values() if pod.may_serve(now)]
 
-    def take_deaths(self) -> list[str]:
+    def take_deaths(self, serving: Settings | None = None) -> list[str]:
+        """`serving` is what all of them serve now, unless a change is under way."""
         with self._lock:
             died, self._died = self._died or [], self._died and []
+            if serving is not None:
+                running = (pod.uid for pod in self._pods.values() if not pod.told_to_stop)
+                return died + self._stops.take(serving, running)
         return died
 
     def _follow(self, listed: "Future[None]") -> None:
@@ -150,10 +167,13 @@ class Pods:
                 counted = last.deaths if last and last.restarts <= pod.restarts else 0  # A reboot resets it.
                 died += [pod.name] * (pod.deaths - counted)
                 self._pods[pod.uid] = pod._replace(deaths=max(pod.deaths, counted))
+                if counted <= pod.deaths:  # Or else it was dead, and counted, before it was told to stop.
+                    self._stops.see(pod.uid, pod.name, pod.exit_codes)
             if self._workload and self._workload.kind == DEPLOYMENT:
                 primary = Ref(DEPLOYMENT, self._workload.name + PRIMARY)
                 self._copies |= {pod.uid: pod for pod in pods if pod.is_of_rollout or pod.workload == primary}
             for uid in gone:
                 self._pods.pop(uid, None)
                 self._copies.pop(uid, None)
+                self._stops.forget(uid)
             self._died = [] if self._died is None else self._died + died

@@ -13,6 +13,7 @@ from switchback.agent.targets.kubernetes.names import STATEFUL_SET, UNSET, Field
 from switchback.agent.targets.kubernetes.paths import Json, Path, find
 from switchback.agent.targets.kubernetes.pods import PRIMARY, Pod, Pods
 from switchback.agent.targets.target import Change, TargetError
+from switchback.node.stamper import Settings
 
 RESTART = Field(("metadata", "annotations", "switchback/restart"))
 """A new value replaces every pod, as `kubectl rollout restart` does."""
@@ -33,6 +34,8 @@ class Seen(NamedTuple):
     whole: Json
     pods: list[Pod]
     copies: list[Pod]
+    orphans: Sequence[Pod] = ()
+    """Those that only an earlier selector of its has. No write reaches them."""
 
     @property
     def replicas(self) -> int:
@@ -45,6 +48,11 @@ def why_unserved(workloads: Sequence[Seen]) -> str:
         return (
             f"{copied.copies[0].name} serves in place of {copied.ref}, as under Flagger or Argo Rollouts, "
             "and the agent cannot drive that copy"
+        )
+    if left := next((each for each in workloads if each.orphans), None):
+        return (
+            f"{left.orphans[0].name} is left from an earlier selector of {left.ref}, and the agent cannot "
+            "drive it, so delete it and its ReplicaSet"
         )
     if not any(each.replicas for each in workloads):
         return f"{workloads[0].ref} has no replicas, so no pod shows what is serving"
@@ -59,8 +67,8 @@ class Followed:
         self._api = api
         self._pods: Pods | None = None
 
-    def take_deaths(self) -> list[str]:
-        return self._pods.take_deaths() if self._pods else []
+    def take_deaths(self, serving: Settings | None) -> list[str]:
+        return self._pods.take_deaths(serving) if self._pods else []
 
     def _see(self, whole: Json, selector: str, owner: Ref | None) -> Seen:
         if not self._pods or self._pods.selector != selector:
@@ -80,6 +88,7 @@ class Scaled(Followed):
 
 class Workload(Followed):
     _rolled_out: object = None
+    _earlier: Sequence[Pods] = ()
 
     def look(self, whole: Json | None = None) -> Seen:
         whole = whole or self._api.get(self.ref)
@@ -88,7 +97,14 @@ class Workload(Followed):
             key: [value, *[value + PRIMARY] * (0 < len(value) <= _MAX_LABEL_CHARACTERS - len(PRIMARY))]
             for key, value in selector.get("matchLabels", {}).items()
         }
-        return self._see(whole, selector_of(labels, selector.get("matchExpressions", ())), self.ref)
+        text = selector_of(labels, selector.get("matchExpressions", ()))
+        if self._pods and self._pods.selector != text:
+            self._earlier = *self._earlier, self._pods
+        seen = self._see(whole, text, self.ref)
+        own = {pod.uid for pod in seen.pods}
+        left = {each: [pod for pod in each.current() if pod.uid not in own] for each in self._earlier}
+        self._earlier = [each for each, pods in left.items() if pods]
+        return seen._replace(orphans=[pod for pods in left.values() for pod in pods])
 
     def waits_for(self, seen: Seen, asked: object, is_current: Callable[[Pod], bool]) -> str:
         """Empty if every pod has what is `asked`, and they have all been ready at once since.
