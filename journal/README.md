@@ -238,6 +238,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [A central store goes through the meter of any source](central-through-the-meter.md)
 - [Apps apply the setting, and series measure them](apps-that-series-measure.md)
 - [Words that agree with their numbers](words-that-agree.md)
+- [Hold a process to the names that its kin have](names-that-kin-have.md)
 - [A pause is a stop that can be lifted](pauses.md)
 - [Opening `rebuild`, `give-up` and `homes`](copies-of-the-metadata.md)
 

@@ -111,6 +111,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A first start could strand an etcd member for good](first-start-strands-a-member.md)
 - [Fleet time can follow a leap of its keeper's clock](fleet-time-follows-a-leap.md)
 - [Errors that flickered were never halted, and could be left to run](flickering-harm.md)
+- [A flip overtook a slow reading, and a healthy run was withheld](flip-overtakes-a-reading.md)
 - [A flipped bit in a killed node's page is counted as a value](flipped-bit-in-a-page.md)
 - [The data folder from before a restore was served as current](folder-from-before-a-restore-served.md)
 - [With no GIL, a forked child could hang](forked-child-hangs-with-no-gil.md)
@@ -217,6 +218,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After a restore that lacked a pack, `wait` called the install whole](lossy-restore-called-whole.md)
 - [A backup lacked the readable steps after a lost chapter](lost-chapter-cuts-off-later-steps.md)
 - [An observed counter's past was included if its first export was lost](lost-first-export-counts-a-past.md)
+- [One cluster's lost blocks hid the harm that another had sealed](lost-pairs-hid-sealed-harm.md)
 - [One lost seal makes every later experiment of its cluster unreadable (open)](lost-seal-ends-its-cluster-s-results.md)
 - [A lost segment stops its shard (open)](lost-segment-stops-its-shard.md)
 - [Reads failed until a restore if every copy of a summary was lost](lost-summaries.md)

@@ -223,7 +223,7 @@ def said_by_wait(servers, monkeypatch, outdated=""):
     [
         (None, "This install is empty"),
         (Restoration(), "This install is empty"),
-        (Restoration(backup="any"), "`switchback restore` to finish"),
+        (Restoration(backup="any"), "`switchback restore` or `switchback rebuild` to finish"),
     ],
 )
 def test_wait_needs_no_admin_token_to_see_that_an_install_is_closed(servers, monkeypatch, restoration, said):
