@@ -48,3 +48,9 @@ No seal had a loss, a late row or a death, and that objection did not come back.
 
 Those requests did run control, and the method allows 1.25%. A table that lasts longer would not help, since a process that starts with no relay has none, and it would delay every halt.
 So the client is unchanged. By arithmetic, such an outage of a whole fleet is within the limit once treatment has run for 14 minutes.
+
+## Tomcat drops a request whose asynchronous write failed
+
+Of 300 callers that hung up on an endless answer, 283 to 288 had a row. Tomcat had recycled the rest without calling `onComplete`. The filter now ends such a visit
+as the write fails, and all 300 have one. The test's servlet also threw that failure out of its task. Tomcat then marks whichever request it has reused the objects for,
+and only about half of the callers had a row, with or without the fix. So the servlet now returns. We did not trace those requests further.

@@ -8,7 +8,6 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.apache.catalina.Context;
@@ -72,7 +71,7 @@ final class Servlets extends HttpServlet {
                 try {
                     answer(route, (HttpServletResponse) later.getResponse());
                 } catch (IOException error) {
-                    throw new UncheckedIOException(error);
+                    return; // Tomcat ends it, and would charge an exception to the next request that it serves.
                 }
                 later.complete();
             });

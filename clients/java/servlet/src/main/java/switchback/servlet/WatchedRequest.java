@@ -38,7 +38,7 @@ final class WatchedRequest extends HttpServletRequestWrapper implements AsyncLis
 
     private AsyncContext listenTo(AsyncContext context) {
         if (!isListening) {
-            isListening = true;
+            isListening = response.isAsynchronous = true;
             context.addListener(this);
         }
         return context;

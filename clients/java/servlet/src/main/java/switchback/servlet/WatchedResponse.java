@@ -26,6 +26,7 @@ final class WatchedResponse extends HttpServletResponseWrapper {
 
     private final Visit visit;
     private final boolean isHead;
+    volatile boolean isAsynchronous;
     private volatile boolean isCounted = true;
     private volatile long declaredBytes = NO_LENGTH;
     private volatile long writtenBytes;
@@ -213,6 +214,9 @@ final class WatchedResponse extends HttpServletResponseWrapper {
     void noteHangUp() {
         if (declaredBytes < 0 || sentBytes < declaredBytes) {
             visit.abandon();
+            if (isAsynchronous) { // Tomcat may now drop the request without telling its listeners.
+                visit.close();
+            }
         }
     }
 
