@@ -28,6 +28,9 @@ Over OTLP it was named already. A page has every series, so one that left was ta
 of a name, for a last value of 0, for Kubernetes' objects, and where another process takes the name up. A name that leaves otherwise is named.
 A central store is asked only for what a selector matches, so there the last matching series counts as the name.
 
+At first any recent taking up excused a gauge for good, even its own return. With blocks of 6 s, half of treatment's went unnamed, and a real run
+still shipped. Now it is excused only while the taker has it.
+
 ## What stays
 
 - Kin are one agent's. An agent beside each pod has none, so the servers would have to compare their sources.

@@ -231,3 +231,10 @@ def test_a_name_that_leaves_a_live_page_is_named(name, before, after, is_named):
     for at_s in range(0, 50, 10):
         bench.scrape(at_s, "".join(f"{name}{each}\n" for each in (before if at_s < 20 else after)), -99)
     assert bench.named("level") == [(10, 40)] * is_named
+
+
+def test_a_gauge_that_leaves_again_soon_after_it_came_back_is_named_again():
+    bench = Bench(MEMORY)
+    for at_s in range(0, 90, 10):
+        bench.scrape(at_s, "memory_bytes 5" * (at_s in (0, 20, 30)), -99)
+    assert bench.named("memory") == [(0, 20), (30, 80)]

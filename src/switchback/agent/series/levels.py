@@ -162,6 +162,8 @@ class Levels:
         self._gaps_us: dict[tuple[str, str], deque[int]] = defaultdict(lambda: deque(maxlen=MEMORY))
         """By name and process, between the samples on a page that have their own times."""
         self._taken_up_us = taken_up_us
+        self._gained_us: dict[str, int] = {}
+        """Its own part of that."""
         self._families: set[tuple[str, str]] | None = None
         """Those on its process's last page."""
         self._dropped: dict[tuple[str, str], tuple[Series, int]] = {}
@@ -273,7 +275,10 @@ class Levels:
         page, before = reading.page, self._families
         self._families = families = {_family_on(page, series) for series, _ in page.levels}
         for name, _ in () if before is None else families - before:
-            self._taken_up_us[name] = reading.low_us
+            self._taken_up_us[name] = self._gained_us[name] = reading.low_us
+        for name, _ in (before or set()) - families:
+            if self._taken_up_us.get(name) == self._gained_us.pop(name, 0):
+                del self._taken_up_us[name]
         living = {"", *(instance for instance, _ in page.starts_us)}
         refused = {each.name for each in page.refused}  # Those are named for their own cause.
         if left := {family for family in (before or set()) - families if family[0] not in refused}:
@@ -290,7 +295,7 @@ class Levels:
             is_its_own = family[1] in living and rules.gauge_uses(series) and not describes_another(series)
             if is_its_own and not has_moved and series not in self._dead and series.name not in refused:
                 self._doubts.append(Doubt(series, last_us, reading.low_us, UNSAID))
-            if is_back or has_moved or not is_its_own:
+            if is_back or not is_its_own:
                 del self._dropped[family]
 
     def _review_stale(self, reading: Reading, present: set[Hashable]) -> None:

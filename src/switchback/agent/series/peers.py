@@ -39,7 +39,7 @@ class Peers:
         """The kinds and units that each of a rule's names has stood for."""
         self.kins: dict[tuple[Pairing, Hashable], Kin] = {}
         self.taken_up_us: dict[str, int] = {}
-        """When a page last gained each gauge that it had lacked."""
+        """When a page last gained each gauge that it had lacked, unless it has lost it again."""
         self._starts: OrderedDict[int, _Holder] = OrderedDict()
         """Each with the first source to have had it."""
 
