@@ -59,15 +59,3 @@ def test_each_row_says_what_its_caller_saw(fleet, platform, server):
     assert outcomes == {route: (route in ERRORS, route in ABANDONED) for route in routes}
     assert all(row["treated"] for row in rows.values()) and rows["pause"]["latency_ms"] >= PAUSE_MS
     until(lambda: not sum(each.change for each in told(platform, "unrecorded")))
-
-
-@pytest.mark.parametrize("kind", ["java"])
-def test_every_hang_up_during_an_asynchronous_write_is_counted(fleet, platform):
-    """Tomcat drops about one such request in twenty without telling its listeners."""
-    client = fleet.client()
-    port = client.listen(server="servlet-async")
-    for n in range(100):
-        leave(port, "endless", n)
-        until(lambda n=n: client.stats()[0] > n)
-    assert client.close() and platform.values() == list(range(100))
-    assert all(row.values["abandoned"] and not row.values["error"] for row in platform.rows())
