@@ -98,7 +98,7 @@ async def test_every_block_keeps_its_seal_or_is_named_as_lost(seed, monkeypatch)
     assert all(seals.get(place, seal) == seal for place, seal in published.items())
     if len(kinds) == 1:
         assert published.keys() <= seals.keys()
-    kept = read_run(Panel.of(seals.values()), history)[0].kept
+    kept = read_run(Panel.of(seals.values()), history, history.lost_pairs())[0].kept
     assert list(kept) == [all((c, b) in seals for c in "ab" for b in (n, n ^ 1)) for n in range(BLOCKS)]
     await world.all_close()
 

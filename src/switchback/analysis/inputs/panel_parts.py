@@ -332,7 +332,8 @@ def _exclusion_cause(seal: Seal) -> str:
                 kept_us[_CAUSES[each.cause].format(each.target)] += span_us
         if kept_us:
             return max(kept_us, key=kept_us.__getitem__)
-    if CACHE_UNCONFIRMED in seal.excluded and (doubts := _kept_doubts(seal)):
+    doubts = _kept_doubts(seal) or (seal.doubts if len(seal.excluded) == 1 else ())
+    if CACHE_UNCONFIRMED in seal.excluded and doubts:
         return f"{doubts[0].cache} was down or unconfirmed"
     reason = max(seal.excluded, key=lambda each: sum(seal.excluded[each]), default="")
     return reason and f"requests were excluded as `{reason}`"
