@@ -2,28 +2,33 @@
 PYTHON ?= python3
 BIN := .venv/bin
 C_SOURCES := $(wildcard src/switchback/*/*.c)
-# Workers for the tests on the wall clock: one for each core, up to this many. Each starts servers of its own.
-MAX_WORKERS ?= 18
-TOOLS := etcd valkey seaweedfs promtool prometheus victoria-metrics kubernetes browsers node-example newest-python free-threaded-python
+# Workers for the tests on the wall clock: one for each core, up to this many. Each starts servers of its own,
+# and those beyond the sixteenth wait while the machine is busy: see tests/room.py.
+MAX_WORKERS ?= 30
+TOOLS := etcd valkey seaweedfs promtool prometheus alertmanager sign-in-provider targets victoria-metrics kubernetes browsers node-example newest-python free-threaded-python
 
-.PHONY: demo test go go-check go-example java newest-java tomcat java-check java-example pytest lint sanitize install $(TOOLS) nats valkey-example prometheus-example kubernetes-example lock clean
+.PHONY: demo test go go-check go-example java newest-java tomcat java-check java-example pytest compiled-tests lint sanitize install $(TOOLS) nats valkey-example prometheus-example pgbouncer-example kubernetes-example lock clean
 
 demo: install
 	$(BIN)/switchback demo
 
 # Set-up and lint run side by side, and end before the tests begin, since many of those wait in real time.
 test:
-	$(MAKE) --jobs 4 --output-sync lint go-check java-check $(TOOLS)
+	$(MAKE) --jobs 4 --output-sync lint compiled-tests go-check java-check $(TOOLS)
 	$(MAKE) pytest
 
 # The tests alone, once `make test` has set everything up. Those that need the CPU run first, and then those
 # that wait in real time: see tests/phases.py. Status 5 means that PYTEST_ARGS left a phase with no test.
 PYTEST = OPENBLAS_NUM_THREADS=1 SWITCHBACK_ETCD="$(CURDIR)/.tools/etcd" \
-	$(BIN)/pytest -n auto --dist worksteal --durations 25
+	$(BIN)/pytest -n auto --dist worksteal --durations 80 --failures-at-once
 pytest: install
 	$(PYTEST) -m "not wall_clock" $(PYTEST_ARGS); first=$$?; \
 	$(PYTEST) -m wall_clock --maxprocesses $(MAX_WORKERS) $(PYTEST_ARGS); second=$$?; \
 	case $$first$$second in 00|05|50) ;; *) echo "The phases ended with $$first and $$second."; exit 1;; esac
+
+# Or else each worker of each phase compiles every test for itself.
+compiled-tests: install
+	-PYTHONDONTWRITEBYTECODE= OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --collect-only -qq >/dev/null
 
 lint: install
 	$(BIN)/ruff check .
@@ -88,7 +93,18 @@ promtool: install .tools/promtool
 prometheus: install .tools/prometheus .tools/prometheus-redis-exporter
 	ln -sf ../../.tools/prometheus ../../.tools/prometheus-redis-exporter $(BIN)/
 
-.tools/prometheus .tools/prometheus-redis-exporter:
+alertmanager: install .tools/prometheus-alertmanager
+	ln -sf ../../.tools/prometheus-alertmanager $(BIN)/
+
+.tools/prometheus .tools/prometheus-redis-exporter .tools/prometheus-alertmanager:
+	scripts/get-tool.sh .tools $(@F)
+
+# The programs of docs/recipes.md.
+TARGETS := $(addprefix .tools/,pgbouncer postgres haproxy nginx memcached)
+targets: install $(TARGETS)
+	ln -sf $(addprefix ../../,$(TARGETS)) "$$(dirname "$$(realpath .tools/postgres)")/psql" $(BIN)/
+
+$(TARGETS):
 	scripts/get-tool.sh .tools $(@F)
 
 victoria-metrics: install .tools/victoria-metrics
@@ -113,6 +129,10 @@ node-example: install .tools/node
 	ln -sf ../../.tools/node $(BIN)/node
 	PATH="$$(dirname "$$(realpath .tools/node)"):$$PATH"; \
 		for each in node valkey; do (cd examples/$$each && npm ci --silent --ignore-scripts) || exit; done
+
+# An OpenID Connect provider, through which the page's tests sign in.
+sign-in-provider: node-example
+	cd tests/web/provider && PATH="$$(dirname "$$(realpath ../../../.tools/node)"):$$PATH" npm ci --silent --ignore-scripts
 
 .tools/node:
 	scripts/get-tool.sh .tools node
@@ -179,6 +199,9 @@ kubernetes-example: etcd kubernetes
 
 prometheus-example: prometheus
 	$(BIN)/python examples/prometheus-metrics/run.py
+
+pgbouncer-example: etcd targets
+	$(BIN)/python examples/pgbouncer/run.py
 
 # After a change to the dependencies in pyproject.toml.
 lock:

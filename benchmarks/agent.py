@@ -4,7 +4,6 @@ switchback up /tmp/bench && SWITCHBACK_CONFIG=/tmp/bench/client.toml python -m b
 """
 
 import argparse
-import asyncio
 import http.client
 import json
 import re
@@ -25,11 +24,10 @@ import psutil
 from openfeature import api
 
 import switchback
-from switchback.agent.middleware import AsgiMiddleware, WsgiMiddleware
 from switchback.agent.openfeature import SwitchbackProvider
 from switchback.ledger.records import Deliver
 from switchback.ledger.refold import Refold
-from switchback.ledger.seal import Doubt
+from switchback.ledger.seal import UnconfirmedSpan
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Rows, encode_batch
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -131,37 +129,12 @@ def over_http(folder: Path, cluster: str, share: float) -> None:
 
 
 def in_python(folder: Path, cluster: str) -> None:
-    def wsgi(environ: Any, start_response: Any) -> list[bytes]:
-        start_response("200 OK", [])
-        return []
-
-    async def asgi(scope: Any, receive: Any, send: Any) -> None:
-        await send({"type": "http.response.start", "status": 200})
-        await send({"type": "http.response.body"})
-
-    async def discard(message: Any) -> None:
-        pass
-
-    async def ask(app: Any) -> float:
-        began = time.thread_time()
-        for _ in range(20_000):
-            await app({"type": "http", "path": "/", "headers": [(b"host", b"h")] * 8}, None, discard)
-        return (time.thread_time() - began) / 20_000 * 1e6
-
     with switchback.connect(cluster, spool_dir=folder) as node:
         node.wait_ready()
-        app = WsgiMiddleware(wsgi, node)
         api.set_provider_and_wait(SwitchbackProvider(node))
         client = api.get_client()
-        full = {"HTTP_BAGGAGE": f"switchback.{cluster}=kA," + ",".join(["key=" + "v" * 120] * 63)}
-        costs_us = {
-            "ASGI middleware": asyncio.run(ask(AsgiMiddleware(asgi, node))),
-            "WSGI middleware": cpu_us(lambda: app({}, lambda *_: None), 20_000),
-            "the same, with 8 KB of baggage": cpu_us(lambda: app(full, lambda *_: None), 5000),
-            "a flag through OpenFeature": cpu_us(lambda: client.get_string_value(f"{cluster}-0", ""), 5000),
-        }
-    for label, cost_us in costs_us.items():
-        print(f"  {label:<42}{cost_us:9.1f} us")
+        cost_us = cpu_us(lambda: client.get_string_value(f"{cluster}-0", ""), 5000)
+    print(f"  {'a flag through OpenFeature':<42}{cost_us:9.1f} us")
 
 
 def refold() -> None:
@@ -174,7 +147,7 @@ def refold() -> None:
     rows = Rows(stamps, range(10**6, 10**6 + 667 * 1499, 1499), columns)
     record = Deliver(encode_batch("0" * 32, 0, 0, [rows]), 0, False)
     for label, to_us in ("passed over", 1000), ("withdrawn", 40 * 10**6):
-        each = Refold(plan, (Doubt("c", 0, to_us),))
+        each = Refold(plan, (UnconfirmedSpan("c", 0, to_us),))
         cost_us = cpu_us(partial(each.add, record, plan.end_us), 20_000)
         print(f"Refolding, for a million measurements {label}: {cost_us / 667:.4f} CPU-s")
 

@@ -32,7 +32,7 @@ from switchback.log.chain import LogWriter
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.grants import Schedule
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.server.catalog.catalog import EXPERIMENTS
@@ -59,7 +59,7 @@ def sample_batch(rng: np.random.Generator) -> Batch:
 async def write_log(
     meta: SqliteMeta, store: DiskSegments, schedule: Schedule, cluster: str, samples: Iterator[Batch]
 ) -> None:
-    experiment, replace = schedule.history.experiment, msgspec.structs.replace
+    experiment, replace = schedule.record.experiment, msgspec.structs.replace
     log, ledger = await LogWriter.claim(meta, cluster, "benchmark"), Ledger.empty(cluster)
     streams = [f"{cluster}{i}".encode().hex().zfill(32) for i in range(STREAMS[cluster])]
     for tick in range(4 * (experiment.blocks * BLOCK_S + 5)):
@@ -104,14 +104,14 @@ async def fill(folder: Path, seconds: int, clusters: list[str]) -> None:
         primary="latency_ms",
         metrics={"latency_ms": Metric("lower"), "hit": Metric("higher"), "error": Metric("lower")},
     )
-    history = msgspec.structs.replace(History.begin(experiment), horizon=experiment.blocks)
+    record = msgspec.structs.replace(ExperimentRecord.begin(experiment), horizon=experiment.blocks)
     meta = SqliteMeta(folder / "metadata.sqlite")
     store = DiskSegments("s1", FolderDisk(folder / "segments"), list, 1, transport=cast(Any, None))
-    await meta.transact(put={EXPERIMENTS + "e": history.encode(), CATALOG: b"1"})
+    await meta.transact(put={EXPERIMENTS + "e": record.encode(), CATALOG: b"1"})
     rng = np.random.default_rng(1)
     samples = itertools.cycle([sample_batch(rng) for _ in range(3001)])
     await asyncio.gather(
-        *(write_log(meta, store, Schedule(history), cluster, samples) for cluster in clusters)
+        *(write_log(meta, store, Schedule(record), cluster, samples) for cluster in clusters)
     )
     await store.close()
     await meta.close()

@@ -17,16 +17,20 @@ import msgspec
 from switchback.cli.client import Client
 from switchback.clock import SECOND_US, Interval
 from switchback.deploy.install import Install
+from switchback.errors import UnavailableError
 from switchback.ledger.shards import cluster_of
 from switchback.ledger.tally import Tally
 from switchback.log.chain import Head, read_heads, read_ledger, read_tail
 from switchback.metadata.etcd import EtcdMeta
+from switchback.schedule import changes
 from switchback.schedule.files import parse_experiment
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.store import Peer
 from switchback.server.catalog.catalog import Catalog
+
+_AT_ONCE = 51
 
 
 class Stores(NamedTuple):
@@ -64,13 +68,20 @@ async def stores(install: Install) -> AsyncIterator[Stores]:
 
 
 async def create_in_the_past(install: Install, files: Iterable[str]) -> None:
-    async with stores(install) as (meta, _):
-        for text in files:
-            experiment = parse_experiment(text.encode(), "benchmark").experiment
-            then_us = experiment.start_us - 10 * SECOND_US
-            catalog = Catalog(meta, partial(Interval, then_us, then_us))
-            await catalog.refresh()
-            await catalog.create(experiment)
+    """Many in each write, since every owner replays its shards after each."""
+    async with stores(install) as (meta, _segments):
+        experiments = [parse_experiment(text.encode(), "benchmark").experiment for text in files]
+        then_us = min(each.start_us for each in experiments) - 10 * SECOND_US
+        catalog = Catalog(meta, partial(Interval, then_us, then_us))
+        await catalog.refresh()
+        puts: list[tuple[str, bytes]] = []
+        for experiment in experiments:
+            record, _ = changes.create({}, await catalog._completed(experiment), then_us, "", "")
+            puts += catalog._record_put(record).items()
+        while puts:
+            with contextlib.suppress(UnavailableError):
+                await catalog._write(lambda _: (dict(puts[:_AT_ONCE]), None))
+                del puts[:_AT_ONCE]
 
 
 async def open_blocks(install: Install) -> list[OpenBlock]:

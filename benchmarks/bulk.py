@@ -67,6 +67,8 @@ class Load(msgspec.Struct, frozen=True, kw_only=True):
     surge_for: float = 0.0
     surge_times: float = 1.0
     """In a surge, the rate of rows is multiplied by this."""
+    surge_rise: float = 0.0
+    """It takes so long to get there."""
     surge_streams: float = 0.0
     """In a surge, so many passing streams a second each connect, send one batch and close."""
     backlog: float = 0.0
@@ -74,7 +76,7 @@ class Load(msgspec.Struct, frozen=True, kw_only=True):
     cut: int = 1
     outage: float = 30.0
     reuse: int = 1
-    """How often each random row is sent, by different nodes. More leaves more CPU to the servers."""
+    """How often each random row is sent, by different nodes. A large batch is packed only once."""
     drain: float = 120.0
     """How long to wait for the last answers. A block that ends within half of this is awaited too."""
     stall: float = 1.0
@@ -190,7 +192,8 @@ class Process:
     def __init__(self, config: ClientConfig, load: Load) -> None:
         self._load = load
         from_us = int((load.start + load.surge_at) * SECOND_US)
-        surge = Surge(from_us, from_us + int(load.surge_for * SECOND_US), load.surge_times)
+        to_us, rise_us = from_us + int(load.surge_for * SECOND_US), int(load.surge_rise * SECOND_US)
+        surge = Surge(from_us, to_us, load.surge_times, rise_us)
         self._shared = Shared(config, Source(load.precision, load.reuse), surge, load.clients)
         self._caught_up_s = self._last_cut_s = 0.0
         self._recording: set[Node] = set()

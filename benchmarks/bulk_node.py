@@ -2,6 +2,7 @@
 
 Only the request path and the spool on disk are left out. A node dates its rows by the lower bound of its
 fleet time, and stamps them as a node with an exact clock would, so the nodes of a cluster share their stamps.
+Its batches say all that a real node's do: long requests, requests under way, and that no process has died.
 """
 
 import asyncio
@@ -17,9 +18,10 @@ from typing import NamedTuple, cast
 from zlib import crc32
 
 import msgspec
+from msgspec.structs import replace
 
-from benchmarks.bulk_rows import METRICS, Source
-from switchback.clock import SECOND_US, Fix, Interval, SystemClock
+from benchmarks.bulk_rows import METRICS, Source, Taken
+from switchback.clock import SECOND_US, Interval, SystemClock, TimeBounds
 from switchback.config import ClientConfig
 from switchback.node.dating import Dating, dating_of
 from switchback.node.grant_holder import GrantHolder
@@ -31,15 +33,17 @@ from switchback.node.spool.recorder import CUT_BYTES
 from switchback.node.spool.records import Origin, Progress
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, GrantState, decide, to_next_edge_us
-from switchback.wire.batch import Batch, ClientChange, Group
+from switchback.wire.batch import Batch, ClientChange, Unrecorded
 from switchback.wire.messages import Ack, ExperimentGrant, Grant
-from switchback.wire.packing import pack
+from switchback.wire.packing import is_allowed, pack, with_unrecorded_each
 from switchback.wire.rounding import Rounding, Use
 from switchback.wire.stamp import Stamp
 
 MOST_ROWS = CUT_BYTES // (8 * (2 + len(METRICS)))
 """The SDK cuts a batch as soon as it has this many."""
 WAIT_STEP_MS = 20
+REQUEST_S = 0.0024
+"""The mean of the rows' latencies."""
 _LAST_DATA_AT = 52
 """`tcpi_last_data_recv` in Linux's `tcp_info`."""
 
@@ -116,30 +120,43 @@ class MemorySpool:
         self.unanswered_seq = 0
         self.uses: tuple[Use, ...] | None = None
         self._grants: tuple[ExperimentGrant, ...] = ()
-        self._fix: Fix | None = None
+        self._time_bounds: TimeBounds | None = None
         self._record = record
+        self._under_way: tuple[tuple[Stamp, ...], int] = (), 0
 
-    def add(self, watermark_us: int, rows: list[tuple[Group, bytes]], rounding: Rounding | None) -> None:
+    def add(self, watermark_us: int, rows: list[Taken], rounding: Rounding | None, under_way: int) -> None:
         """It makes at once the smaller copy that the SDK makes as it sends."""
         progress, groups = self.progress, tuple([group for group, _ in rows])
+        changes = self._unrecorded(groups[-1].stamps if groups else (), under_way)
         seq, follows, floor_us = progress.next_seq, progress.checksum, progress.watermark_us or 0
         batch = Batch(1, self.origin.stream, seq, watermark_us, (), groups, b"", follows=follows)
+        batch = replace(batch, deaths=(), unrecorded=changes)
         if self._clients and not seq:
             joined = (ClientChange(f"{self.origin.node}:{n}", watermark_us) for n in range(self._clients))
-            batch = msgspec.structs.replace(batch, clients=tuple(joined))
-        dating = progress.fix and dating_of(batch, progress.fix, self._grants, self.uses or ())
+            batch = replace(batch, clients=tuple(joined))
+        dating = progress.time_bounds and dating_of(
+            batch, progress.time_bounds, self._grants, self.uses or ()
+        )
         if rows:
             assert rounding
-            batch = pack(batch, b"".join([planes for _, planes in rows]), rounding, floor_us, seq)
-        data = msgspec.msgpack.encode(msgspec.structs.replace(batch, copy_of=seq) if rows else batch)
+            batch = _packed(batch, rows, rounding, floor_us)
+        data = msgspec.msgpack.encode(replace(batch, copy_of=seq) if rows else batch)
         self.entries[seq] = Entry(seq, batch.count, data, time.time(), floor_us, follows, dating)
         progress.next_seq, progress.checksum = seq + 1, seq if rows else crc32(data)
-        progress.watermark_us, progress.fix = watermark_us, self._fix
+        progress.watermark_us, progress.time_bounds = watermark_us, self._time_bounds
         self._record.count("recorded", batch.count)
         self._record.count("batches")
 
-    def see_fix(self, fix: Fix) -> None:
-        self._fix, self.progress.fix = fix, self.progress.fix or fix
+    def _unrecorded(self, stamps: tuple[Stamp, ...], count: int) -> tuple[Unrecorded, ...]:
+        """The requests that were under way at the last cut have ended, and so many are now."""
+        (before, ended), self._under_way = self._under_way, (stamps, count)
+        changes = {(each.experiment, each.block): count for each in stamps}
+        for each in before:
+            changes[each.experiment, each.block] = changes.get((each.experiment, each.block), 0) - ended
+        return tuple([Unrecorded(*block, change) for block, change in changes.items() if change])
+
+    def see_time_bounds(self, time_bounds: TimeBounds) -> None:
+        self._time_bounds, self.progress.time_bounds = time_bounds, self.progress.time_bounds or time_bounds
 
     def see_grants(self, grants: tuple[ExperimentGrant, ...]) -> None:
         self._grants = grants
@@ -164,16 +181,35 @@ class MemorySpool:
         raise RuntimeError(f"A server refused batch {entry.seq} of {self.origin.node}.")
 
 
+def _packed(batch: Batch, rows: list[Taken], rounding: Rounding, floor_us: int) -> Batch:
+    (group, sample), *others = rows
+    if sample.packed and not others:
+        alike = sample.packed.groups[0]
+        group = replace(group, packing=alike.packing, tick_us=alike.tick_us)
+        copy = replace(batch, format=2, groups=(group,), payload=sample.packed.payload)
+        if is_allowed(copy, rounding, group.last_us):
+            return with_unrecorded_each(copy, rounding)
+    copy = pack(batch, b"".join([each.sample.planes for each in rows]), rounding, floor_us, batch.seq)
+    sample.packed = copy if len(copy.groups) == 1 else None
+    return copy
+
+
 class Surge(NamedTuple):
     """A time in which every node records `times` as much."""
 
     from_us: int = 0
     to_us: int = 0
     times: float = 1
+    rise_us: int = 0
+    """It sets in evenly over this time."""
 
     def weighted_us(self, from_us: int, to_us: int) -> float:
-        inside_us = max(0, min(to_us, self.to_us) - max(from_us, self.from_us))
-        return to_us - from_us + inside_us * (self.times - 1)
+        return to_us - from_us + (self._surged_us(to_us) - self._surged_us(from_us)) * (self.times - 1)
+
+    def _surged_us(self, until_us: int) -> float:
+        inside_us = max(0, min(until_us, self.to_us) - self.from_us)
+        rising_us = min(inside_us, self.rise_us)
+        return inside_us - rising_us + rising_us**2 / max(1, 2 * self.rise_us)
 
 
 @dataclass
@@ -200,7 +236,7 @@ class Shared:
         key = cluster, *ends_us, *((grant.halted, grant.expires_us > at_us) for grant in grants)
         if key not in self._stamps:
             middle_us = (at_us + until_us) // 2
-            decisions, _ = decide(GrantState(grants, 0, Fix(0, Interval(middle_us, middle_us))), 0)
+            decisions, _ = decide(GrantState(grants, 0, TimeBounds(0, Interval(middle_us, middle_us))), 0)
             self._stamps[key] = tuple([each.stamp for each in decisions.values() if each.stamp])
         return self._stamps[key], until_us
 
@@ -259,8 +295,8 @@ class Node(GrantHolder):
         self._connections, self._connection = self._connections + 1, connection
         return connection
 
-    def on_fix(self, fix: Fix) -> None:
-        super().on_fix(fix)
+    def on_time_bounds(self, time_bounds: TimeBounds) -> None:
+        super().on_time_bounds(time_bounds)
         self._review()
 
     def on_grant(self, grant: Grant) -> None:
@@ -325,13 +361,20 @@ class Node(GrantHolder):
         rows = self._rate * self._shared.surge.weighted_us(self._reached_us, self._reached_us + interval_us)
         if (cuts := self.speed * max(1, rows / SECOND_US / MOST_ROWS)) > 1:
             self._full = asyncio.get_running_loop().call_later(
-                share * interval_us / SECOND_US / cuts, self.cut
+                share * interval_us / SECOND_US / cuts, self._cut_or_wait, interval_us / cuts
             )
+
+    def _cut_or_wait(self, full_after_us: float) -> None:
+        """As in the SDK, a batch may grow to twice its size while it waits for other nodes' turns."""
+        if 0 < self._pacer.gather_us <= 2 * full_after_us:
+            self._pacer.come_early()
+        else:
+            self.cut()
 
     def cut(self) -> None:
         assert self.link.grant
         shared, rounding, low_us = self._shared, self.link.grant.rounding, self._stamp_until_now()
-        rows: list[tuple[Group, bytes]] = []
+        rows: list[Taken] = []
         held, most = 0, 2 * MOST_ROWS
         for from_us, to_us, stamps in self._spans:
             mean = self._rate * self.speed * shared.surge.weighted_us(from_us, to_us) / SECOND_US
@@ -340,16 +383,21 @@ class Node(GrantHolder):
                 some = min(most, count - done)
                 start_us = from_us + span_us * done // count
                 if held + some > most:
-                    self.batches.add(start_us, rows, rounding)
+                    self.batches.add(start_us, rows, rounding, self._under_way())
                     rows, held = [], 0
                 end_us = from_us + span_us * (done + some) // count
                 rows.append(shared.source.take(self._cluster, stamps, some, start_us, end_us))
                 held += some
         self._spans.clear()
         if rows or self.link.caught_up or self.batches.progress.ended:
-            self.batches.add(low_us or self._low_us(), rows, rounding)
+            self.batches.add(low_us or self._low_us(), rows, rounding, self._under_way())
         self._cut_when_full()
         self.link.poke()
+
+    def _under_way(self) -> int:
+        """About a Poisson count of requests."""
+        mean = 0 if self.batches.progress.ended else self._rate * REQUEST_S
+        return max(0, round(self._shared.random.gauss(mean, mean**0.5)))
 
     def _stamp_until_now(self) -> int | None:
         if self._reached_us is None:

@@ -117,9 +117,9 @@ def run(options: argparse.Namespace, client: Client, sample: Callable[[], None])
 def last_seals(client: Client, experiment: Experiment) -> list[SealedBlock]:
     deadline_us = wall_us() + 3 * MISSING_AFTER_US
     while True:
-        (history,) = read_histories(client.config)
+        (record,) = read_histories(client.config)
         seals = list(sealed_blocks(client, NAME))
-        if len(seals) >= len(experiment.weights) * history.blocks or wall_us() > deadline_us:
+        if len(seals) >= len(experiment.weights) * record.blocks or wall_us() > deadline_us:
             return seals
         time.sleep(1)
 

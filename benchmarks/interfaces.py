@@ -135,6 +135,7 @@ def cases(size: str) -> dict[str, Callable[[], bytes]]:
     names = [f"{size}-{os.getpid()}-{run}" for run in range(RUNS + 1)]
     created, edited, halted = (itertools.cycle(names) for _ in range(3))
     washout = f"--washout-slices {slices // 4}"
+    history = "--history-block 20m" + " --settles-within 5m" * (size == "small")  # Too short for long holds.
 
     def command(line: str) -> Callable[[], bytes]:
         return lambda: switchback(*line.split())
@@ -163,9 +164,9 @@ def cases(size: str) -> dict[str, Callable[[], bytes]]:
         "results --html": command(f"results {size} --html report.html"),
         "audit": command(f"audit {size}"),
         "export": export,
-        "analyze CSV": command(f"analyze {size}.csv {washout} --better lower"),
-        "analyze Parquet": command(f"analyze {size}.parquet {washout} --better lower"),
-        "plan from a file": command(f"plan {size}.parquet {washout} --history-block 20m --effect 1%"),
+        "analyze CSV": command(f"analyze {size}.csv {washout} --block 20m --better lower"),
+        "analyze Parquet": command(f"analyze {size}.parquet {washout} --block 20m --better lower"),
+        "plan from a file": command(f"plan {size}.parquet {washout} {history} --effect 1%"),
         "page: experiments": lambda: get("/v1/pages/experiments"),
         "page: experiment": lambda: get(f"/v1/pages/experiments/{size}"),
         "page: block": lambda: get(f"/v1/pages/experiments/{size}/clusters/cache-01/blocks/5"),

@@ -15,54 +15,31 @@ Unix time at which the load starts. Cause the faults by your own means. The mach
 
 import argparse
 import contextlib
-import json
 import os
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
-import psutil
 
-from benchmarks import bulk, bulk_totals, machines_report, scale
-from benchmarks.machines_report import Conducted, Halt, Sample
+from benchmarks import bulk, bulk_totals, machines_meter, machines_report, scale, time_table
+from benchmarks.machines_run import SETTLE_S, Answered, Conducted, Halt, Run, Sealed
 from benchmarks.main_job import Reader
 from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
-from switchback.deploy import processes
 from switchback.deploy.bundle import Bundle
 from switchback.deploy.install import Install
 from switchback.errors import NotFoundError, UnavailableError
 
-STATUS_EVERY_S = 5
+STATUS_EVERY_S = 10
 
 
 def meter(options: argparse.Namespace) -> None:
     """Each second, a line with what one server has used in it."""
-    bundle = Bundle(options.bundle.resolve())
-    used_s: dict[psutil.Process, float] = {}
-    packets = _packets()
-    while True:
-        time.sleep(1 - time.time() % 1)
-        cores: dict[str, float] = {}
-        memory_bytes = 0
-        for process, role in processes.find([bundle])[bundle].items():
-            with contextlib.suppress(psutil.Error):
-                before_s, used_s[process] = used_s.get(process, 0), sum(process.cpu_times()[:2])
-                name = " ".join(process.cmdline()[4:]) if role == "worker" else role
-                cores[f"{name} {process.pid}"] = round(used_s[process] - before_s, 2)
-                memory_bytes += process.memory_info().rss
-        machine, packets_before, packets = psutil.cpu_times_percent(), packets, _packets()
-        shares = round(1 - (machine.idle + machine.iowait) / 100, 2), round(machine.steal / 100, 2)
-        sample = Sample(int(time.time()), cores, memory_bytes, *shares, packets - packets_before)
+    for sample in machines_meter.samples(Bundle(options.bundle.resolve())):
         print(msgspec.json.encode(sample).decode(), flush=True)
-
-
-def _packets() -> int:
-    """In and out, on the network interface that has carried most, other than loopback."""
-    interfaces = psutil.net_io_counters(pernic=True)
-    return max((n.packets_sent + n.packets_recv for name, n in interfaces.items() if name != "lo"), default=0)
 
 
 def send(options: argparse.Namespace) -> None:
@@ -81,7 +58,7 @@ def send(options: argparse.Namespace) -> None:
 
 
 def conduct(options: argparse.Namespace) -> None:
-    """Create the experiments, halt those that are to be halted, and note seals and owners as a user can."""
+    """Create the experiments, halt those that are to be halted, and read seals and results as a user can."""
     install = Install(options.install)
     os.environ[CONFIG_VARIABLE] = str(install.config_path)
     load, begun_s = scale.create(options, install)
@@ -89,22 +66,37 @@ def conduct(options: argparse.Namespace) -> None:
     seen = Conducted(load, begun_s)
     reader = Reader(Client(), begun_s, load.block, load.clusters)
     reader.until_s = load.end - load.block
-    halting = [threading.Thread(target=_halt, args=(seen, number)) for number in range(len(load.halts))]
-    for thread in reader, *halting:
+    threads = [threading.Thread(target=_halt, args=(seen, number)) for number in range(len(load.halts))]
+    threads.append(threading.Thread(target=_ask_for_results, args=(seen, reader)))
+    for thread in reader, *threads:
         thread.start()
     while time.time() < load.end or (reader.is_alive() and time.time() < load.end + load.drain):
-        time.sleep(STATUS_EVERY_S - (time.time() - load.start) % STATUS_EVERY_S)
         with contextlib.suppress(UnavailableError):
             servers = Client(patience_s=0).get("/v1/status")["servers"]
             seen.owners[int(time.time())] = {
                 shard: each["name"] for each in servers for shard in each["shards"]
             }
-            loads = {each["name"]: [each["streams"], each["load_bytes_per_s"]] for each in servers}
-            print(int(time.time() - load.start), json.dumps(loads), flush=True)
-    for thread in halting:
+        time.sleep(min(STATUS_EVERY_S, load.seconds / 2))
+    for thread in threads:
         thread.join()
-    seen.seal_delays_s = [block["delay_s"] for block in list(reader.blocks.values())]
+    blocks = [block for block in list(reader.blocks.values()) if block["end_us"] / 1e6 > load.start]
+    seen.seals = [Sealed(each["cluster"], each["end_us"] / 1e6, each["delay_s"]) for each in blocks]
     (options.results / "conducted").write_bytes(msgspec.json.encode(seen))
+
+
+def _ask_for_results(seen: Conducted, reader: Reader) -> None:
+    """Of every experiment, once the load's last block is sealed everywhere."""
+    load = seen.load
+    end_s = max(range(seen.begun_s, int(load.end), load.block))
+    reader.join(load.end + load.drain - time.time())
+
+    def ask(name: str) -> None:
+        asked_s = time.time()
+        verdict = Client(patience_s=load.drain).get(f"/v1/experiments/{name}/results")["verdict"]
+        seen.results.append(Answered(name, time.time() - end_s, time.time() - asked_s, verdict))
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(ask, load.experiment_names if end_s > load.start and not reader.is_alive() else ()))
 
 
 def _halt(seen: Conducted, number: int) -> None:
@@ -113,15 +105,23 @@ def _halt(seen: Conducted, number: int) -> None:
 
 
 def collect(options: argparse.Namespace) -> None:
+    """Copy the senders' files here first, since a node that joins late may record after the load."""
     seen = msgspec.json.decode((options.results / "conducted").read_bytes(), type=Conducted)
-    ended_s = seen.load.end + seen.load.closing + 1
+    parts = (
+        msgspec.json.decode(file.read_bytes(), type=bulk.Sent) for file in options.results.glob("*.sent")
+    )
+    ended_s = max([seen.load.end + seen.load.closing + 1, *(part.ended_s for part in parts)])
     holdings = bulk_totals.collect(Install(options.install), seen.load, seen.begun_s, ended_s)
     (options.results / "held").write_bytes(msgspec.json.encode(holdings))
 
 
 def report(options: argparse.Namespace) -> None:
-    figures = machines_report.figures(options.results, options.fault_at, options.cut_off)
+    """The figures, and then where the time went."""
+    run = Run.read(options.results, options.fault_at, options.settle)
+    figures = machines_report.figures(run, options.cut_off)
     scale.show(figures, options.json)
+    if not options.json:
+        print("\n" + time_table.markdown(run))
     if figures["problems"]:
         sys.exit("The run failed.")
 
@@ -142,7 +142,8 @@ def main() -> None:
             each.add_argument("--index", type=int, default=0)
             each.add_argument("--count", type=int, default=1)
         if command is report:
-            each.add_argument("--fault-at", type=int, help="seconds into the load")
+            each.add_argument("--fault-at", type=int, nargs="+", default=[], help="seconds into the load")
+            each.add_argument("--settle", type=int, default=SETTLE_S, help="seconds, for the cold start")
             each.add_argument("--cut-off", nargs="+", default=[], help="the servers that were")
             each.add_argument("--json", action="store_true")
     options = parser.parse_args()

@@ -11,62 +11,26 @@ from typing import Any
 import msgspec
 
 from benchmarks import bulk, bulk_totals
-from benchmarks.bulk_node import Record
+from benchmarks.machines_meter import Sample
+from benchmarks.machines_run import SETTLE_S, Conducted, Run, Window
 from benchmarks.main_job import spread
 
-SETTLE_S = 10
-"""The steady window begins when every node has had its first turn."""
-RECOVERY_S = 30
-"""A fault's p99 is of the batches that were cut in this time, and in the second before it."""
 RESTART_S = 10
 """A server that has run for less than this may rightly be taken for down."""
 STEP_S = 5
 
 
-class Sample(msgspec.Struct, array_like=True):
-    second: int
-    cores: dict[str, float]
-    """By the role and id of each process."""
-    memory_bytes: int
-    machine_busy: float
-    machine_stolen: float = 0
-    """The share of its time that a virtual machine's host kept from it. It counts as busy."""
-    packets: int = 0
-
-
-class Halt(msgspec.Struct):
-    asked_s: int
-    call_s: float
-
-
-class Conducted(msgspec.Struct):
-    load: bulk.Load
-    begun_s: int
-    halts: list[Halt] = []
-    owners: dict[int, dict[str, str]] = {}
-    """By Unix second, each shard's server."""
-    seal_delays_s: list[float] = []
-
-
-def figures(folder: Path, fault_at: int | None, cut_off: list[str]) -> dict[str, Any]:
-    seen = msgspec.json.decode(next(folder.rglob("conducted")).read_bytes(), type=Conducted)
-    parts = {int(f.stem): msgspec.json.decode(f.read_bytes(), type=bulk.Sent) for f in folder.rglob("*.sent")}
-    sent = bulk.merge(parts.values())
-    meters = {
-        file.stem: msgspec.json.Decoder(Sample).decode_lines(file.read_bytes())
-        for file in sorted(folder.rglob("*.meter"))
-    }
+def figures(run: Run, cut_off: list[str]) -> dict[str, Any]:
+    seen, sent, meters = run.seen, run.sent, run.meters
     load, record, problems = seen.load, sent.record, sent.problems(seen.load)
     doubted = None
-    if file := next(folder.rglob("held"), None):
+    if file := next(run.folder.rglob("held"), None):
         holdings = msgspec.json.decode(file.read_bytes(), type=bulk_totals.Holdings)
         problems += bulk_totals.differences(sent, holdings)
         doubted = sum(held.doubted for held in holdings["eviction"].values())
     else:
         problems.append("the servers' totals were not collected")
-    trouble_at = fault_at or (load.surge_at if load.surge_for else None)
-    steady = load.start + min(SETTLE_S, load.seconds / 2), load.start + (trouble_at or load.seconds) - 1
-    downs = _declared_down(folder, meters, load, cut_off)
+    downs = _declared_down(run.folder, meters, load, cut_off)
     found: dict[str, Any] = {
         "problems": problems[:5] + [f"{len(problems)} in all"] * (len(problems) > 5),
         "recorded": record.total("recorded"),
@@ -74,19 +38,17 @@ def figures(folder: Path, fault_at: int | None, cut_off: list[str]) -> dict[str,
         "sender_stall_s": sent.stall_s,
         "wait_s": record.lengths_s("answer", load.start),
         "joining_s": record.lengths_s("joining", load.start),
-        "steady": _window(record, meters, *steady),
+        "steady": _window(run, run.steady),
     }
-    if trouble_at:
-        from_s = load.start + trouble_at - 2
-        found |= {
-            "wait_in_recovery_s": record.lengths_s("answer", from_s, from_s + RECOVERY_S),
-            "recovery": _window(record, meters, from_s + 2, from_s + 2 + SETTLE_S),
+    for at_s in run.faults_at:
+        from_s = run.recovery(at_s).from_s
+        found[f"fault at {at_s}"] = _window(run, run.recovery(at_s)) | {
             "connections_a_stream": record.total("reconnections", from_s) / load.nodes,
             "abandoned_calls_a_stream": record.total("abandoned_calls", from_s) / load.nodes,
         }
     if load.surge_for:
         from_s = load.start + load.surge_at
-        found["surge"] = _window(record, meters, from_s + SETTLE_S, from_s + load.surge_for)
+        found["surge"] = _window(run, Window(from_s + SETTLE_S, min(load.end, from_s + load.surge_for)))
     for halt in seen.halts:
         found[f"halt at {halt.asked_s - load.start:.0f}"] = {
             "call_s": halt.call_s,
@@ -95,20 +57,23 @@ def figures(folder: Path, fault_at: int | None, cut_off: list[str]) -> dict[str,
             "others": record.lengths_s("halt_after_connecting", halt.asked_s, halt.asked_s + 1),
         }
     for region in range(load.regions) if load.regions > 1 else ():
-        its = bulk.merge(part for index, part in parts.items() if index % load.regions == region)
+        its = bulk.merge(part for index, part in run.senders.items() if index % load.regions == region)
         found |= {f"region {region}: {name}": value for name, value in of_region(its, load).items()}
     steps_s = range(int(load.start), max(record.counts["acknowledged"]) + 1, STEP_S)
+    delays_s = [each.delay_s for each in seen.seals]
     return found | {
         "declared_down": [f"{name} at {at_s:.1f}" for name, at_s, _ in downs],
         "wrongly_down": sum(wrongly for *_, wrongly in downs),
         "shards_moved": _moves(seen),
-        "seals": len(seen.seal_delays_s),
-        "seal_delay_s": spread(seen.seal_delays_s) if len(seen.seal_delays_s) > 1 else None,
+        "seals": len(delays_s),
+        "seal_delay_s": spread(delays_s) if len(delays_s) > 1 else None,
+        "verdicts": Counter(each.verdict for each in seen.results),
         "peak_mb": {name: max(s.memory_bytes for s in samples) // 10**6 for name, samples in meters.items()},
         "sender_cores": sent.cpu_s / (load.seconds + load.ramp),
         f"each {STEP_S} s, million a second": [
             record.total("acknowledged", s, s + STEP_S) / STEP_S / 1e6 for s in steps_s
         ],
+        "  servers' cores": [_cores(run, Window(s, s + STEP_S)) for s in steps_s],
         "  worst wait": [record.lengths_s("answer", s, s + STEP_S).get("worst") for s in steps_s],
         "  senders' stall": [record.lengths_s("own_timer", s, s + STEP_S).get("worst") for s in steps_s],
         "  reconnections": [record.total("reconnections", s, s + STEP_S) for s in steps_s],
@@ -132,22 +97,20 @@ def of_region(sent: bulk.Sent, load: bulk.Load) -> dict[str, Any]:
     }
 
 
-def _window(record: Record, meters: dict[str, list[Sample]], from_s: float, to_s: float) -> dict[str, Any]:
-    span_s, millions = to_s - from_s, record.total("acknowledged", from_s, to_s) / 1e6
-    inside = {name: [s for s in samples if from_s < s.second <= to_s] for name, samples in meters.items()}
-    cpu_s = {name: sum(sum(s.cores.values()) for s in samples) for name, samples in inside.items()}
+def _cores(run: Run, window: Window) -> float:
+    return sum(run.cores(name, window).total() for name in run.meters)
+
+
+def _window(run: Run, window: Window) -> dict[str, Any]:
+    record, span_s = run.sent.record, window.to_s - window.from_s
+    millions = record.total("acknowledged", *window) / 1e6
     return {
         "seconds": span_s,
         "million_per_s": millions / span_s,
-        "streams_joined_per_s": record.total("joined", from_s, to_s) / span_s,
-        "cpu_s_per_million": sum(cpu_s.values()) / millions if millions else None,
-        "cores": {name: used_s / span_s for name, used_s in cpu_s.items()},
-        **{
-            kind: [sum(getattr(s, kind) for s in some) / max(1, len(some)) for some in inside.values()]
-            for kind in ("machine_busy", "machine_stolen", "packets")
-        },
-        "wait_s": record.lengths_s("answer", from_s, to_s - STEP_S),
-        "reconnections": record.total("reconnections", from_s, to_s),
+        "streams_joined_per_s": record.total("joined", *window) / span_s,
+        "cpu_s_per_million": _cores(run, window) * span_s / millions if millions else None,
+        "wait_s": record.lengths_s("answer", window.from_s, window.to_s - STEP_S),
+        "reconnections": record.total("reconnections", *window),
     }
 
 

@@ -18,6 +18,7 @@ import tempfile
 import time
 import unittest.mock
 from collections import defaultdict
+from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import cast
@@ -29,9 +30,11 @@ import uvloop
 from benchmarks import watch_look
 from benchmarks.reports import Logs, histories_of
 from switchback.analysis.results import results
+from switchback.cli.results import PATIENCE_US
+from switchback.clock import SystemClock
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.grants import Schedule
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.store import Ref, SegmentStore
 from switchback.server.placement.assignment import Assignment
@@ -39,6 +42,7 @@ from switchback.server.placement.heartbeat import Member
 from switchback.server.results import follower as follower_module
 from switchback.server.results.follower import Follower
 from switchback.server.results.reader import Reader
+from switchback.server.results.stand_ins import StandIns
 from switchback.server.results.summaries import SUMMARIES, Directory, load, store_all
 
 
@@ -60,41 +64,46 @@ class Files:
         return (self._folder / str(ref.offset)).read_bytes()
 
 
-def open_logs(options: argparse.Namespace, folder: Path) -> tuple[list[History], Logs]:
+def open_logs(options: argparse.Namespace, folder: Path) -> tuple[list[ExperimentRecord], Logs]:
     first = histories_of(options)[0].experiment
-    begun = (History.begin(msgspec.structs.replace(first, name=f"e{n}")) for n in range(options.experiments))
-    histories = [msgspec.structs.replace(each, horizon=options.blocks) for each in begun]
-    return histories, Logs(histories[:1], cast(DiskSegments, Files(folder)), SqliteMeta(folder / "meta"))
+    begun = (
+        ExperimentRecord.begin(msgspec.structs.replace(first, name=f"e{n}"))
+        for n in range(options.experiments)
+    )
+    records = [msgspec.structs.replace(each, horizon=options.blocks) for each in begun]
+    return records, Logs(records[:1], cast(DiskSegments, Files(folder)), SqliteMeta(folder / "meta"))
 
 
-def hands_of(histories: list[History], servers: int, dead: str = "") -> dict[str, list[History]]:
+def hands_of(
+    records: list[ExperimentRecord], servers: int, dead: str = ""
+) -> dict[str, list[ExperimentRecord]]:
     """By server, the largest first."""
     names = tuple(name for n in range(servers) if (name := f"server-{n + 1}") != dead)
     members = {name: Member(name=name, api_url="", ingest_address="", pid=0, data_dir="") for name in names}
     assignment, hands = Assignment(members=members, readers=names), defaultdict(list)
-    for history in histories:
-        hands[cast(Member, assignment.reader_of(history.name)).name].append(history)
+    for record in records:
+        hands[cast(Member, assignment.reader_of(record.name)).name].append(record)
     return dict(sorted(hands.items(), key=lambda pair: -len(pair[1])))
 
 
-async def share_summaries(logs: Logs, histories: list[History]) -> None:
+async def share_summaries(logs: Logs, records: list[ExperimentRecord]) -> None:
     store, entry = cast(SegmentStore, logs), (await logs.meta.transact(read=[SUMMARIES])).entries[SUMMARIES]
     old = await load(store, msgspec.msgpack.decode(entry.value, type=Ref), Directory)
-    indexes = {each.name: old.indexes["e0"] for each in histories}
+    indexes = {each.name: old.indexes["e0"] for each in records}
     (ref,) = await store_all(store, [Directory(old.cursors, indexes)])
     await logs.meta.transact(put={SUMMARIES: msgspec.msgpack.encode(ref)})
-    logs.schedules = [Schedule(each) for each in histories]
+    logs.schedules = [Schedule(each) for each in records]
 
 
 async def publish(options: argparse.Namespace, folder: Path) -> None:
-    histories, logs = open_logs(options, folder)
+    records, logs = open_logs(options, folder)
     follower = Follower(logs.meta, cast(SegmentStore, logs))
     for block in range(options.blocks - 2):
         await logs.seal(block, stored=False)
         await follower.publish_if_due()
     with unittest.mock.patch.multiple(follower_module, PUBLISH_REPORTS=1, PUBLISH_REPORTS_PER_SHARD=0):
         await follower.publish_if_due()
-    await share_summaries(logs, histories)
+    await share_summaries(logs, records)
     ours, theirs = multiprocessing.Pipe()
     spawn = multiprocessing.get_context("spawn")
     (reader := spawn.Process(target=run_reader, args=(options, folder, theirs), daemon=True)).start()
@@ -107,36 +116,43 @@ async def publish(options: argparse.Namespace, folder: Path) -> None:
         print(f"block {block}: summarized in {time.monotonic() - began:.1f} s", flush=True)
     reader.join()
     assert reader.exitcode == 0
-    dealt = max(map(len, hands_of(histories, options.servers).values()))
+    dealt = max(map(len, hands_of(records, options.servers).values()))
     print(f"a look of the watch over {dealt}:")
     await watch_look.measure(options.experiments, options.clusters, looks=20, dealt=dealt)
     await logs.meta.close()
 
 
 async def read(options: argparse.Namespace, folder: Path, publisher: Connection) -> None:
-    histories, logs = open_logs(options, folder)
-    hands = hands_of(histories, options.servers)
+    records, logs = open_logs(options, folder)
+    hands = hands_of(records, options.servers)
     server, hand = next(iter(hands.items()))
     all_waits_s, weights = list[float](), list[float]()
     reader = Reader(logs.meta, cast(SegmentStore, logs), lambda _: True, lambda _: not options.drop_panels)
 
-    async def wait_s(history: History, blocks: int) -> float:
-        began = time.monotonic()
-        found = await reader.analyze(history, results)
-        assert found.seals and found.seals.count == options.clusters * (blocks - blocks % 2)
+    stand_ins, ages_s = StandIns(SystemClock().monotonic_us), [0.0]
+
+    async def wait_s(record: ExperimentRecord, blocks: int, is_current: bool = False) -> float:
+        """As the command asks, or as the server does when a pair is sealed."""
+        began, ask = (
+            time.monotonic(),
+            stand_ins.current if is_current else partial(stand_ins.within, PATIENCE_US),
+        )
+        found = await ask(record, (), partial(reader.analyze, record, results))
+        assert found.age_us or (found.seals and found.seals.count == options.clusters * (blocks - blocks % 2))
+        ages_s.append((found.age_us or 0) / 1e6)
         return time.monotonic() - began
 
-    async def waits_s(blocks: int) -> list[float]:
-        return await asyncio.gather(*(wait_s(each, blocks) for each in hand))
+    async def waits_s(blocks: int, is_current: bool = False) -> list[float]:
+        return await asyncio.gather(*(wait_s(each, blocks, is_current) for each in hand))
 
     print(f"{len(hand)} panels from nothing: {max(await waits_s(options.blocks - 2)):.1f} s", flush=True)
     for blocks in options.blocks - 1, options.blocks:
         publisher.send(None)
-        sealed_at, asked = publisher.recv(), [asyncio.create_task(waits_s(blocks))]
+        sealed_at, asked = publisher.recv(), [asyncio.create_task(waits_s(blocks, is_current=True))]
         while not (await asyncio.wait(asked[:1], timeout=sealed_at + len(asked) - time.monotonic()))[0]:
             asked.append(asyncio.create_task(waits_s(blocks)))
         fresh_s = time.monotonic() - sealed_at
-        busy = np.concatenate(await asyncio.gather(*asked))
+        busy = np.concatenate(await asyncio.gather(*asked[1:], waits_s(blocks)))
         quiet = np.concatenate([await waits_s(blocks) for _ in range(20)])
         quiet_reads = max(len(hand) * hand[0].experiment.block_us / 1e6 - len(busy), 0)
         all_waits_s += *busy, *quiet
@@ -150,12 +166,13 @@ async def read(options: argparse.Namespace, folder: Path, publisher: Connection)
     p99_s = np.quantile(all_waits_s, 0.99, weights=weights, method="inverted_cdf")
     slow = np.average(np.array(all_waits_s) > 2, weights=weights)
     print(f"over the whole pair: {p99_s:.2f} s at p99, and {slow:.2%} of reads took over 2 s")
-    after = hands_of(histories, options.servers + (options.servers == 1), dead=server)
+    print(f"the oldest results that stood in were {max(ages_s):.0f} s old")
+    after = hands_of(records, options.servers + (options.servers == 1), dead=server)
     moved = [each for name, its in after.items() for each in its if each not in hands.get(name, ())]
     reader = Reader(logs.meta, cast(SegmentStore, logs))
     print(
         f"its death moves {len(moved)} experiments, of which {sum(each in hand for each in moved)} were its "
-        f"own. One's next reader answers after {await wait_s(moved[0], options.blocks):.1f} s"
+        f"own. One's next reader answers after {await wait_s(moved[0], options.blocks, True):.1f} s"
     )
     print(f"the reader's peak: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6:.1f} GB")
     await logs.meta.close()

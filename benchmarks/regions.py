@@ -1,7 +1,7 @@
 """Three regions on one machine: the bytes that cross them, and what a lost zone or a cut costs.
 
     python -m benchmarks.regions [--rate 3e6] [--seconds 60]
-    python -m benchmarks.regions --row regions --nodes 1200 --rate 2e6 [--destroy 70] [--cut-off 50]
+    python -m benchmarks.regions --homes eu,us,ap [--destroy 40] [--cut-off 20]
 
 Each zone is a network namespace, in three regions that are 70 to 140 ms apart. Each cluster's nodes are in
 one region. It counts whole IP packets between any two regions, so etcd, heartbeats, seals and the harm watch

@@ -2,7 +2,8 @@
 
     python -m benchmarks.relay [--seconds 20] [--peer /usr/share/gocode] [CASE ...]
 
-`hot` serves in bursts. `relay` has eight processes, of which each serves half as much as the one before.
+`hot` serves in bursts, and `middleware` the same through `net/http`'s handlers, with no socket.
+`relay` has eight processes, of which each serves half as much as the one before.
 `connect` starts processes one at a time, and `starts` as fast as a deploy might. Those are in Go.
 `java` serves in bursts, on platform threads and on virtual ones.
 """
@@ -40,7 +41,7 @@ hold = "none"
 arms = {{ control = {{ pool = 2 }}, treatment = {{ pool = 8 }} }}
 metrics = {{ latency_ms = {{ better = "lower", precision = "0.1%" }}, hit = {{ better = "higher" }} }}
 """
-CASES = "hot", "relay", "connect", "starts", "java"
+CASES = "hot", "relay", "connect", "starts", "java", "middleware"
 WARM_HEAP = "-Xms1g", "-Xmx1g", "-XX:+AlwaysPreTouch"
 """As in a service that has run for a while."""
 
@@ -70,14 +71,20 @@ class Bench:
         for goroutines, routes in (1, 0), (32, 0), (1, 50), (32, 50):
             size = {"rate": 100_000 * min(self._seconds, 10), "seconds": 2, "burst": int(500 * self._seconds)}
             found = self.result(self.start(goroutines=goroutines, routes=routes, warm=True, **size))
-            line = f"{found['cpu_ns']:.0f} ns and {found['allocations']:.4f} allocations a request"
+            line = _cost(found)
             if self._peer and not routes:
                 line += f"; the peer {int(subprocess.check_output([self._peer, f'-{goroutines=}']))} ns"
             print(f"{goroutines} goroutines, {routes} routes: {line}")
 
+    def middleware(self) -> None:
+        for heap in 64, 0:
+            size = {"rate": 50_000 * min(self._seconds, 10), "seconds": 2, "burst": int(500 * self._seconds)}
+            found = self.result(self.start(middleware=True, heap=heap, warm=True, **size))
+            print(f"The middleware, with {heap} MiB in use: {_cost(found)}")
+
     def java(self) -> None:
         classes = build_java("benchmarks/java_load", self._load.parent)
-        for threads, routes, virtual in (1, 0, False), (32, 0, False), (32, 0, True), (32, 50, False):
+        for threads, routes, virtual in (1, 0, False), (64, 0, False), (64, 0, True), (64, 50, False):
             requests = int(12_800 * min(self._seconds, 15) ** 2)
             command = java_command(
                 classes,
@@ -90,7 +97,8 @@ class Bench:
             )
             found = self.result(subprocess.Popen(command, stdout=subprocess.PIPE))
             kind = "virtual" if virtual else "platform"
-            print(f"Java, {threads} {kind} threads, {routes} routes: {found['cpu_ns']:.0f} ns a request")
+            cost = f"{found['cpu_ns']:.0f} ns" + ("" if virtual else f" and {found['bytes']} bytes")
+            print(f"Java, {threads} {kind} threads, {routes} routes: {cost} a request")
 
     def relay(self) -> None:
         for rate, routes in (13_333, 0), (13_333, 50), (200_000, 0):
@@ -118,6 +126,12 @@ class Bench:
         rate, waits = count / (time.monotonic() - began_s), _waits(list(map(self.result, processes)))
         cost_us = (self._relay_ns() - before_ns) / count / 1000
         print(f"{rate:.0f} starts a second: {waits}; the relay takes {cost_us:.0f} µs for each")
+
+
+def _cost(found: Any) -> str:
+    return "{cpu_ns:.0f} ns (floor {floor_ns:.0f}) and {allocations:.4f} allocations a request".format(
+        **found
+    )
 
 
 def _waits(results: list[Any]) -> str:

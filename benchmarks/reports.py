@@ -39,7 +39,7 @@ from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import KEPT, SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.https import HttpsTransport
@@ -78,7 +78,7 @@ def summaries(rng: np.random.Generator) -> dict[str, MetricSummary]:
     return {name: tally.finish() for name, tally in tallies.items()}
 
 
-def histories_of(options: argparse.Namespace) -> list[History]:
+def histories_of(options: argparse.Namespace) -> list[ExperimentRecord]:
     metrics = {"latency_ms": Metric("lower", (0.5, 0.99)), "hit": Metric("higher"), "error": Metric("lower")}
     experiments = [
         Experiment(
@@ -94,19 +94,19 @@ def histories_of(options: argparse.Namespace) -> list[History]:
         )
         for number in range(options.experiments)
     ]
-    return [msgspec.structs.replace(History.begin(e), horizon=options.blocks) for e in experiments]
+    return [msgspec.structs.replace(ExperimentRecord.begin(e), horizon=options.blocks) for e in experiments]
 
 
 class Logs:
     """A store with one link for each cluster and block, which has a seal for each experiment."""
 
-    def __init__(self, histories: list[History], disks: DiskSegments, meta: SqliteMeta) -> None:
+    def __init__(self, records: list[ExperimentRecord], disks: DiskSegments, meta: SqliteMeta) -> None:
         rng = np.random.default_rng(1)
-        self.schedules = [Schedule(history) for history in histories]
+        self.schedules = [Schedule(record) for record in records]
         self.metrics = [summaries(rng) for _ in range(VARIANTS)]
         self.roster = tuple(Member(rng.bytes(16).hex(), f"app-{i:05}", "app") for i in range(STREAMS))
         self.disks, self.meta, self.put = disks, meta, disks.put
-        self.heads: dict[str, Ref | None] = dict.fromkeys(sorted(histories[0].clusters()))
+        self.heads: dict[str, Ref | None] = dict.fromkeys(sorted(records[0].clusters()))
         self.spent_s = 0.0
 
     def link(self, cluster: str, block: int, previous: Ref | None) -> bytes:
@@ -228,19 +228,19 @@ async def publish(options: argparse.Namespace, folder: Path, listener: socket.so
 
 async def read(options: argparse.Namespace, folder: Path, peers: list[Peer], everything: bool) -> None:
     async with server(options, folder, "empty", peers) as (_, logs):
-        reader, histories = Reader(logs.meta, cast(SegmentStore, logs)), histories_of(options)
-        clusters, blocks = sorted(histories[0].clusters()), range(options.blocks)
+        reader, records = Reader(logs.meta, cast(SegmentStore, logs)), histories_of(options)
+        clusters, blocks = sorted(records[0].clusters()), range(options.blocks)
         async with timed("results on an empty disk", logs):
-            found = await reader.analyze(histories[0], results)
+            found = await reader.analyze(records[0], results)
         assert found.seals and found.seals.count == options.clusters * options.blocks
         works: list[tuple[str, Callable[[], Awaitable[object]]]] = [
-            ("results again", lambda: reader.analyze(histories[0], results)),
+            ("results again", lambda: reader.analyze(records[0], results)),
             ("a poll with nothing new", lambda: reader.follower.snapshot("e0", clusters)),
             ("one block's story", lambda: sealed_story(reader, "e0", clusters[0], 1)),
-            ("the fleet page's seals", lambda: latest_seals(reader, histories[0])),
+            ("the fleet page's seals", lambda: latest_seals(reader, records[0])),
             ("a first page of 1,000 blocks", lambda: block_page(reader, "e0", clusters, blocks, None)),
             ("a later page", lambda: block_page(reader, "e0", clusters, blocks, (clusters[-2], 0))),
-            *((f"results of {h.name}", partial(reader.analyze, h, results)) for h in histories[1:]),
+            *((f"results of {h.name}", partial(reader.analyze, h, results)) for h in records[1:]),
         ]
         for what, work in works * everything:
             async with timed(what, logs):

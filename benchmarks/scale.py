@@ -4,7 +4,7 @@
     python -m benchmarks.scale [--servers 3] [--cores 2] [--down] [--grow 6,12] [--experiments 10] [--json]
 
 A row is a set of defaults, which other options override. Each field of `bulk.Load` is an option too.
-The steady window leaves out the first `--settle` seconds. With blocks longer than the run, the experiments
+The steady window leaves out the first `--settle` seconds. With blocks of over a minute, the experiments
 began in the past, so that a block ends `--boundary` seconds into the load. The install is under TMPDIR.
 """
 
@@ -40,15 +40,24 @@ _TENFOLD = {**_LARGE, "nodes": 30_000, "rate": 20e6, "ramp": 30, "servers": 5, "
 _FIFTYFOLD = {**_LARGE, "nodes": 100_000, "rate": 100e6, "ramp": 45, "servers": 8, "server_processes": 4}
 _FIFTYFOLD |= {"processes": 12, "reuse": 50, "seconds": 52, "boundary": 20}
 _SPLIT = {"clusters": 4, "busiest": 0.8, "rate": 20e6, "precision": "0.1%", "processes": 6, "reuse": 50}
-_REGIONS = {**_REAL, "clusters": 600, "experiments": 100, "nodes": 30_000, "clients": 8, "rate": 400e6}
-_REGIONS |= {"regions": 3, "block": 300, "boundary": 20, "ramp": 45, "drain": 400, "reuse": 50}
+_REGIONS = {**_REAL, "clusters": 600, "experiments": 100, "nodes": 30_000, "clients": 8, "rate": 8e6}
+_REGIONS |= {"regions": 3, "homes": "eu,us,ap", "block": 160, "boundary": 150, "ramp": 30, "reuse": 50}
+_REGIONS |= {
+    "surge_at": 200,
+    "surge_rise": 70,
+    "surge_for": 300,
+    "surge_times": 50,
+    "seconds": 450,
+    "drain": 200,
+}
+"""A fiftieth of the load at first, until the harm watch has learned what is usual for every experiment."""
 ROWS: dict[str, dict[str, Any]] = {
     "farepath": {**_REAL, "cores": 2},
     "workers": {**_REAL, "cores": 2, "nodes": 24_000, "ramp": 30, "processes": 4},
     "tenfold": {**_TENFOLD, "processes": 12, "reuse": 10, "settle": 40, "boundary": 60, "seconds": 100},
     "fiftyfold": _FIFTYFOLD,
     "fiftyfold-kill": {**_FIFTYFOLD, "kill": 14, "boundary": 35, "seconds": 62},
-    "regions": {**_REGIONS, "servers": 27, "seconds": 130},
+    "regions": {**_REGIONS, "servers": 27},
     "split": {**_SPLIT, "seconds": 60, "kill": 30, "audit": True},
     "catch-up": {**_REAL, "cores": 2, "backlog": 600, "processes": 4, "boundary": 15, "seconds": 60},
 }
@@ -80,13 +89,17 @@ def window(sent: bulk.Sent, marks: dict[int, Counter[str]], from_s: int, to_s: i
 
 def head_start_s(options: argparse.Namespace) -> int:
     """How long before the load the experiments begin."""
-    return int(options.block - options.boundary if options.block > options.seconds + 60 else 1)
+    is_long = options.block > max(60, options.boundary)
+    return int(options.age * options.block + (options.block - options.boundary if is_long else 1))
 
 
 def create(options: argparse.Namespace, install: Install) -> tuple[bulk.Load, int]:
     """Return the load, with its start, and the Unix second at which its experiments begin."""
     load = bulk.load_of(options)
-    start_s = int(load.start or time.time() + load.ramp + 6 + len(load.experiment_names))
+    if options.homes:
+        regions = zip(options.homes.split(","), bulk.by_region(load), strict=True)
+        Client(install.config).post("/v1/homes", {"homes": dict(regions)})
+    start_s = int(load.start or time.time() + load.ramp + (options.lead or 6 + len(load.experiment_names)))
     if (begun_s := start_s - head_start_s(options)) < start_s - 1:
         asyncio.run(behind_the_api.create_in_the_past(install, bulk.experiment_files(load, begun_s)))
     else:
@@ -186,6 +199,9 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     bulk.add_load_options(parser)
     parser.add_argument("--processes", type=int, default=2, help="of the sender")
     parser.add_argument("--boundary", type=int, default=30, help="seconds")
+    parser.add_argument("--age", type=int, default=0, help="blocks that have ended before the load's first")
+    parser.add_argument("--lead", type=int, help="seconds for creating the experiments, before the ramp")
+    parser.add_argument("--homes", help="the regions' names, as in eu,us,ap, to keep each cluster in its own")
     parser.add_argument("--row", choices=ROWS)
     chooser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
     chooser.add_argument("--row")

@@ -73,8 +73,8 @@ def histograms(case: Case) -> Iterator[tuple[str, dict[str, str]]]:
 
 
 @lru_cache(4)
-def exposition(case: Case, step: int, started_s: float) -> bytes:
-    count, lines = step * case.each, [f"process_start_time_seconds {started_s}"]
+def exposition(case: Case, step: int) -> bytes:
+    count, lines = step * case.each, list[str]()
     end = f" {int(time.time() * 1000)}" if case.way == "timestamps" else ""
     for name, labels in histograms(case):
         text = ",".join(f'{key}="{value}"' for key, value in labels.items())
@@ -128,7 +128,9 @@ async def measure(case: Case, name: str, folder: Path, seconds: int) -> str:
 
     async def metrics(request: web.Request) -> web.Response:
         read.add(request.path)
-        return web.Response(body=exposition(case, step, started_s), content_type="text/plain")
+        # Pages with one start and the same values pass for one process under many names.
+        start = f"process_start_time_seconds {started_s - int(request.match_info['source'])}\n"
+        return web.Response(body=start.encode() + exposition(case, step), content_type="text/plain")
 
     async def push(session: aiohttp.ClientSession, body: bytes, source: int) -> None:
         await asyncio.sleep(source * (EVERY_S - 1) / case.sources)

@@ -29,7 +29,7 @@ from switchback.errors import UnavailableError
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import DEFAULT_COIN
 from switchback.schedule.files import parse_experiment
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 
 COMMAND = str(Path(sys.executable).with_name("switchback"))
 CLUSTERS = [f"cache-{number:02}" for number in range(1, 5)]
@@ -116,21 +116,21 @@ def watch(install: Install, options: argparse.Namespace) -> None:
     end_s = start_s + DURATION_S if melts else harm_s + INCIDENT_S + 420
     while time.time() < min(end_s, start_s + options.seconds):
         with contextlib.suppress(UnavailableError):
-            history = next(each for each in read_histories(install.config) if each.name == "x")
-        if history.halted_us:
+            record = next(each for each in read_histories(install.config) if each.name == "x")
+        if record.halted_us:
             break
-        if (kills == 2 and time.time() > harm_s) or (kills == 1 and len(history.suspensions) > 1):
+        if (kills == 2 and time.time() > harm_s) or (kills == 1 and len(record.suspensions) > 1):
             kills -= 1
             kill_watcher()
         time.sleep(1)
-    report(history, melts)
+    report(record, melts)
 
 
-def report(history: History, melts: bool) -> None:
+def report(record: ExperimentRecord, melts: bool) -> None:
     def second(instant_us: int | None) -> str:
-        return f"{(instant_us - history.experiment.start_us) / SECOND_US:.0f} s" if instant_us else "never"
+        return f"{(instant_us - record.experiment.start_us) / SECOND_US:.0f} s" if instant_us else "never"
 
-    for one in history.suspensions:
+    for one in record.suspensions:
         print(
             f"harm seen from {second(one.harmed_us)}, suspended on {one.where} at {second(one.from_us)}, "
             f"recovered at {second(one.recovered_us)}, resumed at {second(one.until_us)}, "
@@ -138,10 +138,10 @@ def report(history: History, melts: bool) -> None:
         )
     if melts:
         failing_us = sum(
-            one.from_us - one.treated_us - FAIL_AFTER_S * SECOND_US for one in history.suspensions
+            one.from_us - one.treated_us - FAIL_AFTER_S * SECOND_US for one in record.suspensions
         )
         print(f"Failures lasted {failing_us / SECOND_US:.0f} s in all.")
-    print(f"Halted: {second(history.halted_us)}. {history.trip or ''}")
+    print(f"Halted: {second(record.halted_us)}. {record.trip or ''}")
     print(json.loads(run("results", "x", "--json"))["headline"])
 
 

@@ -21,8 +21,8 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import Metric
-from switchback.schedule.versions import History, Suspension
-from switchback.server.watch.growth import ShardTotals
+from switchback.schedule.versions import ExperimentRecord, Suspension
+from switchback.server.watch.deltas import ShardTotals
 from switchback.server.watch.harm_watch import LOOK_EVERY_S, HarmWatch
 from verification.calibration import layout
 
@@ -34,7 +34,7 @@ class Fleet:
 
     def __init__(self, experiments: int, clusters: int) -> None:
         self._random = np.random.default_rng()
-        self.histories: dict[str, History] = {}
+        self.records: dict[str, ExperimentRecord] = {}
         self.totals: dict[str, dict[str, tuple[int, list[float]]]] = {
             f"c{n}": {} for n in range(clusters * 3 // 2)
         }
@@ -43,16 +43,16 @@ class Fleet:
             metrics = dict.fromkeys(("latency_ms", "error", f"team_{number % 10}"), Metric("lower"))
             plan = layout.experiment(clusters, (20, 5), 14, number, ("latency_ms",))
             plan = replace(plan, name=f"e{number}", weights=dict.fromkeys(names, 1.0), metrics=metrics)
-            self.histories[plan.name] = History.begin(plan)
+            self.records[plan.name] = ExperimentRecord.begin(plan)
             for name in names:
                 self.totals[name] |= {metric: (0, [0.0]) for metric in metrics}
         self._answer = b""
 
-    def history(self, name: str) -> History:
-        return self.histories[name]
+    def record_of(self, name: str) -> ExperimentRecord:
+        return self.records[name]
 
     async def suspend(self, name: str, _: object, new: Sequence[Suspension]) -> None:
-        self.histories[name] = replace(self.histories[name], suspensions=tuple(new))
+        self.records[name] = replace(self.records[name], suspensions=tuple(new))
 
     async def of_install(self, _: object) -> list[ShardTotals]:
         return msgspec.msgpack.decode(self._answer, type=list[ShardTotals])
@@ -84,7 +84,7 @@ async def measure(experiments: int, clusters: int, looks: int, dealt: int) -> No
             began_s = time.process_time()
             await watch._look(now_us)
             took_s.append(time.process_time() - began_s)
-        suspended = sum(bool(each.suspensions) for each in fleet.histories.values())
+        suspended = sum(bool(each.suspensions) for each in fleet.records.values())
         print(f"{name}: median {np.median(took_s):.3f} s, worst {max(took_s):.3f} s; {suspended} suspended")
     print(f"The target is {TARGET_S} s.")
 

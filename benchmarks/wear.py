@@ -32,7 +32,7 @@ from switchback.log.chain import LogWriter, read_heads
 from switchback.metadata.etcd import EtcdMeta
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.grants import Schedule
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.replicated.https import HttpsTransport
 from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.store import Peer, SegmentStore
@@ -44,9 +44,9 @@ BLOCK_US = 20 * 60_000_000
 NODES = 75
 
 
-def steps(ledger: Ledger, history: History, blocks: int, life_blocks: int) -> Iterator[Step]:
+def steps(ledger: Ledger, record: ExperimentRecord, blocks: int, life_blocks: int) -> Iterator[Step]:
     """One step a block."""
-    plans = Schedule(history).plans(ledger.state.cluster, 0, history.experiment.start_of(blocks))
+    plans = Schedule(record).plans(ledger.state.cluster, 0, record.experiment.start_of(blocks))
     assert plans
     yield Step(plans[0].start_us, 0, [Open(plans[0])])
     for plan, following in itertools.pairwise(plans):
@@ -63,17 +63,17 @@ def steps(ledger: Ledger, history: History, blocks: int, life_blocks: int) -> It
 
 
 async def build_log(
-    meta: EtcdMeta, store: SegmentStore, cluster: str, history: History, blocks: int, life_blocks: int
+    meta: EtcdMeta, store: SegmentStore, cluster: str, record: ExperimentRecord, blocks: int, life_blocks: int
 ) -> None:
     log, ledger = await LogWriter.claim(meta, cluster, "benchmark"), Ledger.empty(cluster)
-    for number, step in enumerate(steps(ledger, history, blocks, life_blocks)):
+    for number, step in enumerate(steps(ledger, record, blocks, life_blocks)):
         state_before = None
         if number % 12 == 11:
             state_before = ledger.checkpoint()
         reports = ledger.replay(step)
         for tally in ledger.state.tallies[:-1]:
-            reports.append(seal := ledger.seal(history.name, tally.plan.block))
-            step.records.append(Sealed(history.name, tally.plan.block, seal.digest()))
+            reports.append(seal := ledger.seal(record.name, tally.plan.block))
+            step.records.append(Sealed(record.name, tally.plan.block, seal.digest()))
         draft = log.draft(step, reports, state_before)
         head = log.next_head(
             draft, *await asyncio.gather(store.put("raw", draft.raw), store.put("kept", draft.kept))
@@ -82,17 +82,15 @@ async def build_log(
     await meta.transact(put={log.key: msgspec.msgpack.encode(log.head)})
 
 
-async def build(install: Install, history: History, blocks: int, life_blocks: int) -> tuple[int, int]:
+async def build(install: Install, record: ExperimentRecord, blocks: int, life_blocks: int) -> tuple[int, int]:
     """Return the bytes of the metadata's values, and of the largest checkpoint."""
     settings = read_toml(install.bundle("s1").settings_file, ServerSettings)
     meta = EtcdMeta(settings.etcd, settings.calling_tls())
     transport = HttpsTransport(settings.calling_tls(), settings.server_token)
     peers = [Peer(s["name"], s["api"], True) for s in Client().get("/v1/status")["servers"]]
     store = RemoteSegments("s1", lambda: peers, 2, transport)
-    await asyncio.gather(
-        *(build_log(meta, store, c, history, blocks, life_blocks) for c in history.clusters())
-    )
-    await meta.transact(put={f"experiments/{history.name}": history.encode(), "catalog": b""})
+    await asyncio.gather(*(build_log(meta, store, c, record, blocks, life_blocks) for c in record.clusters()))
+    await meta.transact(put={f"experiments/{record.name}": record.encode(), "catalog": b""})
     entries = (await meta.transact(read=["experiments/", "shards/", "servers/", "credentials/"])).entries
     heads = await read_heads(meta)
     for each in (store, transport, meta):
@@ -134,9 +132,9 @@ def measure(install: Install, days: int, clusters: list[str], life_blocks: int) 
         primary="x",
         metrics={"x": Metric("lower")},
     )
-    history = msgspec.structs.replace(History.begin(experiment), horizon=blocks + 2)
+    record = msgspec.structs.replace(ExperimentRecord.begin(experiment), horizon=blocks + 2)
     install.up(3)
-    metadata_bytes, checkpoint_bytes = asyncio.run(build(install, history, blocks, life_blocks))
+    metadata_bytes, checkpoint_bytes = asyncio.run(build(install, record, blocks, life_blocks))
     install.down()
     install.up()
     all_owned(Client(patience_s=0), clusters)

@@ -23,7 +23,7 @@ from switchback.ledger.seal import MetricSummary, Missing, Seal
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.web import render
 from switchback.web.overview import findings, overview
 
@@ -41,11 +41,11 @@ DRAW = """() => {
 }"""
 
 
-def fill(history: History, blocks: int) -> Panel:
-    rng, builder, schedule = np.random.default_rng(1), PartBuilder(), Schedule(history)
+def fill(record: ExperimentRecord, blocks: int) -> Panel:
+    rng, builder, schedule = np.random.default_rng(1), PartBuilder(), Schedule(record)
     counts, zeros, rise = (1000,) * SLICES, (0,) * SLICES, 1 - np.exp(-np.arange(1, SLICES + 1))
-    for cluster in history.experiment.weights:
-        for plan in schedule.plans(cluster, 0, history.experiment.start_of(blocks - 1)) or ():
+    for cluster in record.experiment.weights:
+        for plan in schedule.plans(cluster, 0, record.experiment.start_of(blocks - 1)) or ():
             sums = tuple((1000 * (rng.normal(20, 1, SLICES) - 0.05 * plan.arm * rise)).tolist())
             metrics = dict.fromkeys(METRICS, MetricSummary(6000, 0, (), (), counts, sums, zeros))
             missing = (Missing("s", "n", plan.start_us, plan.end_us, "dropped", 5),) * (rng.random() < 0.001)
@@ -97,16 +97,16 @@ def main() -> None:
         primary=METRICS[0],
         metrics=dict.fromkeys(METRICS, Metric("lower")),
     )
-    history = History(versions=History.begin(experiment).versions, horizon=options.blocks)
+    record = ExperimentRecord(versions=ExperimentRecord.begin(experiment).versions, horizon=options.blocks)
     sealed = options.blocks * 9 // 10
-    panel = fill(history, sealed)
+    panel = fill(record, sealed)
     with timed("results alone"):
-        results(panel, history)
+        results(panel, record)
     with timed("findings, after a new seal"):
-        found = findings(panel, history)
+        found = findings(panel, record)
     for what in ("first render", "later render"):
         with timed(what):
-            html = render.report(overview(found, history, experiment.start_of(sealed), {})).encode()
+            html = render.report(overview(found, record, experiment.start_of(sealed), {})).encode()
     print(f"{len(html) / 1000:.0f} kB, or {len(gzip.compress(html, 6)) / 1000:.0f} kB compressed")
     with tempfile.TemporaryDirectory() as folder:
         path = options.keep or Path(folder, "report.html")

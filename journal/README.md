@@ -141,6 +141,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 - [Doors: a node stays connected, whoever owns its shard](doors.md)
 - [A shard's life has names, and its step does nothing by itself](pure-step.md)
+- [Plain names, in one step](plain-names.md)
 - [One assigner, and one heartbeat a server](one-assigner.md)
 - [Failover](failover.md)
 - [Ten times Farepath](tenfold.md)
@@ -239,8 +240,30 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Apps apply the setting, and series measure them](apps-that-series-measure.md)
 - [Words that agree with their numbers](words-that-agree.md)
 - [Hold a process to the names that its kin have](names-that-kin-have.md)
+- [Drive a managed cache by a command, and read it by INFO](managed-caches.md)
+- [One agent for a target that clusters share](shared-targets.md)
 - [A pause is a stop that can be lifted](pauses.md)
 - [Opening `rebuild`, `give-up` and `homes`](copies-of-the-metadata.md)
+
+### Speed, sooner verdicts and on-call in 0.8.0
+
+- [Arms on dashboards, acting from the page, and results for managers](on-call.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Catching up with ten late minutes](catching-up.md)
+- [Commits between regions: no retries, no second trip, and no idle owner](commit-path.md)
+- [An owner's cost with many experiments](many-experiments.md)
+- [What the middleware costs an app](middleware-cost.md)
+- [Baggage in 300 bytes, in three languages](short-baggage.md)
+- [The direct effect on the first day, and the longest hold first](sooner-verdicts.md)
+- [Why sound runs are still withheld](withholding-less.md)
+- [The servers' fixed costs, and one key for each owner](fixed-costs.md)
+- [Groups that share nothing](groups.md)
+- [Measuring by a query](queries.md)
+- [Quiet times](quiet-times.md)
+- [How close the live tests come to their limits](thin-margins.md)
+- [A busy server is not dead](busy-is-not-dead.md)
+- [A last reading of changed tests](tests-read-last.md)
+- [What a real fleet costs the servers, and why the work stopped](cost-in-a-real-fleet.md)
 
 ### The merge of 0.8.0
 
@@ -258,6 +281,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [The first line says what a run could not see](unseen-in-the-first-line.md)
 - [A reading of the tests that the merge changed](merge-tests-read.md)
 - [A reading of the tests that the three contracts changed](contracts-tests-read.md)
+- [A reading of the tests that changed after the renames](tests-read-again.md)
 
 ### Seen by a newcomer
 

@@ -17,7 +17,7 @@ These options were weighed, and not built:
 |---|---|
 | Start locally too after a fixed wait | A first analysis is slow, so every panel would end up on every server. Instead, a waiting server checks that the other's reader still answers and has a quorum. |
 | Deal by load | A death would move others' experiments, or the deal would need stored state. The hash's price: the busiest of 24 readers has 8 of 100, where 4.2 is the mean. |
-| Give the last answer while the next is worked out | It would meet 2 s, and break the promise that a read sees every seal committed before it. |
+| Give the last answer while the next is worked out | It would meet 2 s, and break the promise that a read sees every seal committed before it. [Built later](#earlier-results-stand-in), for callers who ask for it. |
 
 ## The watch and the announcer
 
@@ -60,6 +60,20 @@ The reader's peak was 6.1 GB. One server summarized the 40,000 seals of a block 
 
 One run on real blocks showed no gain from the columns, at 18 µs a row both times. `blocks` stays slow: the server spends 28 to 52 µs on each,
 in decoding its line and building its answer.
+
+## Earlier results stand in
+
+Reads waited up to 27 s after a pair, and 7 to 9 s with 87 metrics. No speed-up of the analysis gets every size under 2 s, so `results` now takes the last answer after half a second, with its age.
+
+| Question | Choice | Why |
+|---|---|---|
+| Who gets one? | Only a caller who names a patience. The command does, but not with `--wait` or `--exit-code`. | Programs that read the API keep the old promise, and a job that ships never sees an old answer. |
+| Which may stand in? | Never `better` or `no_difference`, and none from before an edit, halt, pause or suspension | An old "Ship it" could hide a pair that has just shown harm. An old `undecided` costs half a minute. |
+| What is its age? | The time since it was last known to be current | The time since the missing pair ended would be shorter, but says nothing of late data. |
+| How many analyses wait? | One for all such callers | Each read used to queue its own, which never drains while seals keep coming. |
+
+In `benchmarks.readers`, 0.7% of reads took over 2 s, for up to 27 s. Now none does, and the worst is 0.6 s. With 87 metrics the slowest command went from 6.5 to 9.0 s to between 2.1 and 3.4 s, on other machines.
+In that rig six commands share two cores with the nodes, and a quiet experiment's is no faster. We did not profile what is left.
 
 ## An independent check
 

@@ -55,3 +55,42 @@ No comment kept a diary. One named a method that had been renamed.
 | A saved panel is hashed in a loop, and not by `hashlib.file_digest`. | That was tried. It passed the tests, but not the type checker. |
 | Several benchmarks each start their own install. | They are scripts, and some must also run against an older release. |
 | `Schedule`, `Snapshot`, `Look`, `Witness`, `Link`, `Tally` and `Mark` each name two classes. | No module imports both. They are the next names to improve. |
+
+## A second newcomer
+
+Another model read the openings of the modules on two paths, and the code of the second, before it read [the architecture](../docs/architecture.md). This is its account.
+
+A batch becomes a seal so:
+
+1. A door takes the node's connection, and feeds its messages to the shard's owner.
+2. The owner has claimed the shard, which fences the last one, and has replayed its log.
+3. In each cycle, every busy shard takes a step, which first opens the blocks that have begun.
+4. A malformed batch is refused, and a repeated one gets only its answer.
+5. A new one moves its stream's watermark, and its rows are summed for the open blocks. Rows of a sealed block are late.
+6. A block is due once each stream has reported past its end, has ended or is missing, and newborn nodes have had their time.
+7. The shards of a split cluster close their parts together, and the first merges them.
+8. The step records the seal's digest, and the seal joins the chain of reports.
+9. The segments are stored, and one transaction moves all the heads. Only then is anyone answered.
+10. If that fails, the ledger is thrown away, and a replay comes to the same seals.
+
+A halt is confirmed so:
+
+1. The server that is asked acts at once, saves the halt on its disk, and tells the others.
+2. It tries to commit the halt until that works. With no quorum it answers that the halt is partial.
+3. Doors and grants tell the nodes.
+4. A node names the halt in a report once no callback owes control. That is its receipt.
+5. An agent reports when it has read control from its target.
+6. Each shard's owner lists the streams with no receipt, and the targets and callbacks that owe control.
+7. Any server joins those lists. A cluster whose owner does not answer is unconfirmed.
+8. A stream with no receipt is cleared when its lease ends. A target or a callback is not cleared by time.
+9. `halt` asks again while anything is pending, for 8 s, or up to a minute for nodes.
+10. It names whatever is left, and fails. `status` and the all-clear use the same list.
+
+| Found | Now |
+|---|---|
+| The first account agrees with the architecture. But both that and `ingest/step.py` said that a block waits for every watermark, as if a dead node would hold it for ever. | The module names streams that have ended or are missing. |
+| The architecture says only that doors tell nodes of halts. No opening gave the whole path, which crosses four packages. | `server/halting/__init__.py` gives it. |
+| `halt_status.py` said that a node is back once its lease ends. One with `on_flip` is not. | It says so. |
+| `ledger/dedupe.py` named a package that is gone, and `halts.py` called a record a history. | Mended |
+
+No module under `src/` lacked an opening.

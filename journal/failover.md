@@ -187,7 +187,7 @@ later, at its own phase. In the simulation all have been heard within 4.3 s. Tha
 
 | Changed | Why, and what it demands now |
 |---|---|
-| `test_etcd_commits_while_a_silent_member_s_seat_is_vacated` timed the pause, as an expected failure | It waits until the socket is full, and demands that the commit after the removal does not outlast that socket. It fails without the fix. The limit of 2 s on any pause still holds. |
+| `test_etcd_commits_while_a_silent_member_s_etcd_member_is_vacated` timed the pause, as an expected failure | It waits until the socket is full, and demands that the commit after the removal does not outlast that socket. It fails without the fix. The limit of 2 s on any pause still holds. |
 | `test_nodes_that_ran_through_a_long_stop_give_an_idle_install_its_time` allowed 100 ms | That held only if the node's drawn drift was 0. It allows 10 ms beyond half of what that node's clock drifts. |
 | `test_no_measurement_is_included_that_finished_outside_the_kept_window` | It took a row after the experiment's end for one of an eleventh block. Those are left out. |
 | The missed case of `test_a_halt_costs_a_node_one_message_until_its_next_ack` passed by the phase of a heartbeat | It demands 3 s of quiet, not 1.5, and is still missed. |

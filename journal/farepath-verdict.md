@@ -33,7 +33,7 @@ I fixed a second, which deals the fleet to eight parts in place of two, with `--
 
 ## What happened
 
-[The benchmarks](../docs/benchmarks.md#farepath-through-to-a-verdict) have the figures. The machine was held for 38 minutes. These are all the runs:
+[The figures](#the-first-two-runs) are below. The machine was held for 38 minutes. These are all the runs:
 
 | Run | The truth | Switchback | Outcome |
 |---|---|---|---|
@@ -110,3 +110,38 @@ The two runs were slow for different reasons. The records do not name streams, s
 
 Nothing was changed. To serve first the stream whose watermark is oldest would keep hot nodes level with the rest, but that changes fairness under overload, and is untried.
 There is no expected failure, since the simulator charges no time for CPU and catches up in 2 s.
+
+## The first two runs
+
+There were two runs. The first had 75 nodes to a process, and only two processes for its joiners, which was too few. Effects are in points of hit rate.
+
+| | Run 1, at 1437afcb | Run 2, at 2485f0ad | Goal |
+|---|---|---|---|
+| Verdict | `better` | `better` | `better` |
+| Effect, and its interval | +3.073 (3.017 to 3.120) | +3.041 (3.014 to 3.072) | Holds the truth |
+| The truth: the keys as served, replayed under each policy | +3.095 | +3.056 | |
+| Measurements recorded, sealed and audited | 1,694,022,843 each | 1,694,909,488 each | Equal |
+| Seals equal to the nodes' records in every count and sum | All 1,680 | All 1,680 | All |
+| Wrong labels, changed seals, missing nodes | None | None | None |
+| Load that the fleet shed; that no cache answered | **0.116%**; none | 0.065%; 0.00004% | 0.1% |
+| Excluded: of all; outside washout | 0.74%; 0.05% | 0.53%; 0.02% | |
+| Flip spread at p99: connected nodes; cut-off ones | **75 ms**; 305 ms | 6.5 ms; 304 ms | 20 ms if connected |
+| The slowest joiner, from `connect` | **2.9 s** | 1.7 s | 2 s |
+| Block end to readable, with no fault: p99; worst | **6.9 s; 8.3 s** | **4.5 s**; 4.6 s | 2 s; 5 s |
+| The same at worst, for other clusters in the cut and catch-up, away from the kill | **8.9 s** | **6.5 s** | 5 s |
+| From the heal until the 30 late blocks were sealed, across the kill | **108 s** | **115 s** | 20 s |
+| Cores: the fleet; the three servers | 18.3; 1.3 | 22.0; 1.2 | |
+| Cost, with faults, a batch a second from each node, and constant reads | 0.65 | 0.60 | |
+| The largest server | 1,101 MiB | 1,233 MiB | |
+
+A split by session finds +0.006 (0.002 to 0.011), so its interval misses the truth. That is a replay of the plan's 1.74 billion requests on shared caches,
+and not a live run. It serves them in their numbered order, for which the truth is +2.927. A live cache gets them shuffled by its clients' batches.
+
+The kill met the backlog, so the goals for a lost server were missed too: a seal took **90 and 98 s** (goal 8), and a batch from the cut waited **434 and 649 s** (goal 5).
+Time is compressed: caches hold 3,813 keys, and the experiment declares the matched coin and `settles_within = "10s"`. Spools were in memory, and the machine was 62% and 74% busy.
+
+## Again, for release 0.8.0
+
+The second run's settings ran once more at fe9493f3, and [passed](../docs/benchmarks.md#farepath-through-to-a-verdict). Catching up took 30 s, where it had taken 115, so it was over before the server was killed.
+The two are not a fair comparison, since they ran on different days and not by turns. We misjudged the spare room, and ran four parts of the outside check beside it for four minutes of the cut.
+That filled the machine and spoiled those parts, and it may explain the slowest seals in the cut.

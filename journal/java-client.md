@@ -49,7 +49,7 @@ as far as we know, so the manual states that limit. No run met it.
 
 ## Speed
 
-The figures are nanoseconds of the whole JVM's CPU for a request. [The manual](../docs/relay.md#what-it-costs) has the present ones. Two readings of the clock, at about 65 ns, are the floor.
+The figures are nanoseconds of the whole JVM's CPU for a request. [The manual](../docs/specification/relay.md#what-it-costs) has the present ones. Two readings of the clock, at about 65 ns, are the floor.
 
 | Change | Before | After |
 |---|---|---|

@@ -13,7 +13,7 @@ The parked work (bd0dd2e5) is the base of `backup` and `segments/replicated`, an
 | `wait` has servers read their packs, and the parked `Survey` had neither `unscrubbed` nor `all_answer`. | Both are in `views.py`. A server tracks only its own packs, and a command all. |
 | `export` of a restored run called a method that the parked work had renamed, and failed. | Fixed. `test_nodes_outlive_the_loss_of_every_disk` showed it. |
 | The parked `halt` noted a halt of a restored run, so that it could not be resumed. 0.7.0 takes that note to mean that no lost edit matters. | So `halt`, which `status` advises, would have silenced the warning of lost edits. It changes nothing now, as in 0.7.0. |
-| `deploy/etcd/landmarks.py` finds the key `restore` on a disk only if its value is under 128 bytes. Each side had added a field. | It fits, and a test now says so. The rollback has a key of its own. |
+| `deploy/etcd/epoch_markers.py` finds the key `restore` on a disk only if its value is under 128 bytes. Each side had added a field. | It fits, and a test now says so. The rollback has a key of its own. |
 
 Only the last release had a stored backup, so `tests/backup/old-backups.tar.gz` now has one of each of formats 1 to 5. Each release's own `backup` made it, from its data folder in `tests/upgrade`.
 All restore with the same seals, pass `audit`, and export every row of the open block.

@@ -46,7 +46,7 @@ The repairs then made expected failures of four of its demands. Most easings cam
 | `test_only_the_same_harm_at_the_due_time_…`, `test_two_spells_or_uneven_ones_…`, `test_a_job_that_comes_as_treatment_resumes_…`, `test_a_neighbours_spells_…`, `test_the_peak_of_a_long_hover_…`, `test_spells_count_against_treatment_…` | They called deleted code. The whole runs beside jobs and limits keep their seeds and bounds. |
 | `test_status_says_when_no_shard_is_left`, `test_a_heartbeat_with_every_spare_shard_…` | The same checks at the new limit |
 | `test_a_node_is_granted_the_most_and_largest_experiments`; the promise check's stamps | Twice the bound, for twice the experiments |
-| `test_etcd_commits_while_a_seat_is_vacated_in_a_container` | One run for eight, but it forces the blocked write, and keeps the 2 s. |
+| `test_etcd_commits_while_an_etcd_member_is_vacated_in_a_container` | One run for eight, but it forces the blocked write, and keeps the 2 s. |
 | `test_a_commit_that_stalls_past_its_period_…`; node/test_copied_spools, test_green | Only the set-up changed, or output from before the SDK loads is left out. |
 | `LIKELY_SEEDS` in simulation/test_races | It only orders the same seeds. |
 | The promise check's `tallies` and `no_guessing` | The old check was wrong: 0.7.0's manual gives a lost block's rows no tally. That is now demanded, only of unsealed blocks before a loss. The excuse for a vague clock needs a region to be out. |

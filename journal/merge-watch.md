@@ -62,7 +62,7 @@ The tests of the deleted sums, and their replacements, are in [the entry on prob
 
 | Test | Change |
 |---|---|
-| `test_harm_that_creeps_or_heals_slowly_runs_for_at_most_an_hour`, `test_harm_is_withdrawn_without_a_quorum`, `test_harm_in_the_first_block_is_suspended_though_a_stray_made_the_minute_before_as_bad` | They pass, and are plain tests. The last also names both suspensions. |
+| `test_harm_that_creeps_or_heals_slowly_runs_for_at_most_an_hour`, `test_harm_is_withdrawn_without_a_quorum`, `test_harm_in_the_first_block_is_suspended_though_an_outlier_made_the_minute_before_as_bad` | They pass, and are plain tests. The last also names both suspensions. |
 | `test_a_harmless_treatment_that_belies_the_only_minute_before_gives_control_two_minutes` | It is now `…with_only_one_minute_before_it…`, and has two more cases. |
 | `test_control_is_not_run_early_where_the_time_before_is_borne_out`, `test_reports_from_just_before_the_start_spare_a_run_its_two_minutes`, `test_a_suspension_that_began_without_a_quorum_holds_until_it_is_stored` | They had one minute before the start, and have two, by the new rule. The assertions are the same. |
 | `test_an_outage_keeps_two_experiments_off_treatment_only_for_minutes` | It allows one suspension where it allowed two, since 0.2% of errors needs no control. |

@@ -31,9 +31,24 @@ A central store is asked only for what a selector matches, so there the last mat
 At first any recent taking up excused a gauge for good, even its own return. With blocks of 6 s, half of treatment's went unnamed, and a real run
 still shipped. Now it is excused only while the taker has it.
 
+## Across agents
+
+Three cases still shipped: an agent beside each pod, a gauge, and a process that renamed every series.
+
+| Option | Why not, or why |
+|---|---|
+| Send each agent its cluster's kin in the grant | It mends only the first case, and needs the servers to keep what "all once had". |
+| Have the ledger name a process that lacks a name | Naming is not enough, as above, and a split cluster's shards see only their own. |
+| A name that most processes have | Two replicas have a lag, and their primary has none. |
+| Each process's pace since it began | An incident gives the old pods a pace, and every later pod then seems renamed for days. |
+| **Seals count who uses or lacks each name, and the analysis judges** | It sees every shard and every earlier block, and the ledger keeps no new state. |
+
+`name_use.py` has what a process says, and `renamed.py` the two rules. The share of processes that lack a name feeds `recorded_everywhere`.
+Our first rule needed an earlier block in which all had the name, and missed a rename in the first block.
+
 ## What stays
 
-- Kin are one agent's. An agent beside each pod has none, so the servers would have to compare their sources.
-- A process that has renamed every series that the experiment reads counts no requests, and so has no kin.
-- A gauge or a cost's count that both arms lack alike is named, and judged as loss. An app may give a gauge that is not a number, so
-  invalid ticks could not show the cause.
+- Across agents, a rare event that is renamed on some processes looks like one that has yet to happen there. So does a rename from before the experiment,
+  unless the name counts nearly every request.
+- A process at a new address that has no job or service, and none of the experiment's names, looks like an exporter of something else.
+- A process that is drained for hours after a restart, and shows its series only once they count, looks renamed. That withholds, and invents nothing.

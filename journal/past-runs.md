@@ -694,3 +694,96 @@ Times are in seconds, and the worst of the three runs.
 
 Nothing was excluded as `clock`, and no node had to connect again. The table predates [two changes to the rounds](rounds.md) and one to the etcd client, and its
 sender made more Pings at a block's end than the SDK does.
+
+## Release 0.6.0 beside 0.5.0
+
+Each ran three times, by turns. [Benchmarks](../docs/benchmarks.md) has the methods. Each commit ran its own sender, and that of 0.5.0 made more Pings at a block's end than the SDK does,
+which overstates the gain in the first two loads. The price of the saving was longer waits, and about 100 MB a server.
+
+| Load | Cost | Goal | Wait: median, p99, worst | Join | Block end to readable | Halt | Largest server | Bytes a measurement a copy (goal 2.5) | The senders' cost |
+|---|---|---|---|---|---|---|---|---|---|
+| Farepath | **0.174, 0.167, 0.184** | 0.11 | 0.72, 1.3, 2.0 | 1.2 | 13.8 | 0.38 | 577 MB | 2.04 | 0.39 to 0.42 |
+| With 0.5.0 | 0.258, 0.227, 0.213 | | 0.48, 1.1, 1.2 | | 13.5 | | 488 MB | 2.03 | 0.38 to 0.45 |
+| The same traffic in 24,000 streams | **0.494, 0.534, 0.502** | 0.25 | 0.90, 2.2, 3.0 | 1.8 | 13.9 | 0.72 | 789 MB | **3.05** | 2.7 to 2.8 |
+| With 0.5.0 | 0.723, 0.633, 0.639 | | 0.46, 1.2, 1.4 | | 14.1 | | 692 MB | 3.00 | 2.6 to 3.0 |
+| 20 million a second, with no deploy or block end | **0.041, 0.043, 0.045** | 0.025 | 0.78, 1.4, 2.3 | | | 0.28 | 707 MB | 1.78 | 0.09 to 0.10 |
+| With 0.5.0 | 0.066, 0.057, 0.057 | | 0.58, 1.3, 2.3 | | | | 590 MB | 1.78 | 0.09 to 0.10 |
+
+| `python -m benchmarks.idle` | Cost | Goal | With 0.5.0 | Wake-ups a second; with 0.5.0 | MB a server; with 0.5.0 | Commit |
+|---|---|---|---|---|---|---|
+| `--seconds 20`, on three servers | **55, 52, 57** | 50 | 91, 91, 90 | 321; 563 | 636; 597 | 4a34933e |
+| `--seconds 14 --servers 24`, with `SWITCHBACK_PROCESSES=4` | 428, 479, 421 | 500 | 1,353, 1,263, 1,315 | 1,874; 3,948 | 467; 433 | 4c6a9274 |
+| `--seconds 10 --clusters 40`, with an experiment | 73 to 95 | | 98 to 137 | 353; 593 | | 0e936a5 |
+
+| | At 6f5b4c7d | With 0.5.0 |
+|---|---|---|
+| A request | 1.79, 1.80, 1.94 µs | 1.86, 1.67, 2.04 µs |
+| The peer's, in the same run | 9.65, 8.88, 8.88 µs | 9.16, 8.57, 8.43 µs |
+| Share of the peer's (goal 15%) | **19%, 20%, 22%** | 20%, 19%, 24% |
+| Importing | 120, 169, 134 ms | 141, 119, 118 ms |
+
+| What | Small | Large | Large, with 0.5.0 |
+|---|---|---|---|
+| `status` | 0.41 to 0.52 | 0.49 to 0.52 | 0.40 to 0.48 |
+| `list`, `create`, `edit`, `schedule`, `halt` | 0.16 to 0.32 | 0.19 to 0.39 | 0.16 to 0.31 |
+| `blocks` | 0.26 to 0.28 | 1.3 to 1.4 | 2.9 to 4.0 |
+| One block's story | 0.17 to 0.25 | 0.19 to 0.25 | 0.18 to 0.23 |
+| `results`, with no new seals | 0.20 to 0.24 | 0.20 to 0.23 | 0.21 to 0.26 |
+| `results --html` | 0.37 to 0.44 | 0.39 to 0.40 | 0.39 to 0.49 |
+| `audit` | 0.28 to 0.31 | 9.5 to 10.2 | 9.2 to 10.4 |
+| `export` | 0.73 to 0.95 | 11.7 to 12.9 | 11.4 to 12.9 |
+| `analyze`, CSV | 0.68 to 0.69 | 3.9 to 4.0 | 3.6 to 4.3 |
+| `analyze`, Parquet | 0.67 to 0.69 | 2.3 to 2.5 | 2.2 to 2.5 |
+| `plan` from a file | 4.6 to 7.2 | 7.2 to 8.1 | 7.4 to 8.5, in two runs |
+| The pages of experiments, one experiment, a block and the fleet | 0.01 to 0.07 | 0.02 to 0.16 | 0.03 to 0.26, in two runs |
+
+| What | Size | At 6f5b4c7d | With 0.5.0 | Benchmark |
+|---|---|---|---|---|
+| `export`, from one server on four cores | 121 million measurements | 32, 36, 33 s, or 3.3 to 3.7 million rows a second | 35, 28, 31 s | `audit --seconds 60 --export` |
+| `audit` | The same | 5.4, 5.4, 5.4 s‡ | 5.9, 3.9, 4.4 s | The same |
+| The slowest `results` of a quiet experiment beside busy ones (goal 2 s) | 133 calls a run, with first reads, on three 2-core servers | 1.6, 1.3, 1.7 s | 1.4, 1.1, 1.8 s | `quiet_reads --seconds 100` |
+| The slowest of the busy ones | 87 metrics, sealed as fast as `create` allows | 7.2, 6.5, 9.0 s | 4.3, 3.4, 9.9 s, and two calls failed | The same |
+| Analyzing for an experiment's page, after a new seal | 400 clusters, 1,008 blocks | 1.74, 1.95, 1.68 s | 1.45, 1.37, 1.40 s | `web` |
+| That page, with no new seal | The same | 32, 40, 41 ms | 30, 31, 32 ms | The same |
+| A request | No label | 323, 356, 433 ns | 320, 295, 428 ns | `labels 0 1 80` |
+| | A label with 1 value | 549, 756, 920 ns | 568, 783, 928 ns | The same |
+| | With 80 values | 622, 671, 629 ns | 656, 640, 852 ns | The same |
+| The agent | One flag | 0.49, 0.58, 0.53 ms | 0.60, 0.51, 0.55 ms | The same |
+| | Recording 100 measurements | 13.5, 13.2, 13.0 ms | 13.1, 13.3, 13.1 ms | The same |
+| Following a Valkey cluster | 128 servers | 0.76 cores, and 0.43 s to flip all, in one run | | `valkey_cluster --servers 128` |
+| Scraping | 100 sources of 5,000 series, every 10 s | 30%, 33%, 33% of a core | 37%, 32%, 31% | `series --seconds 20` |
+| OTLP in protobuf | The same | 45%, 41%, 46%‡ | 46%, 37%, 40% | The same |
+| OTLP in JSON | The same | **99%, 98%, 99%**‡ | 95%, 94%, 98% | The same |
+
+## Figures that release 0.8.0 replaced
+
+The section above has the older figures for cost, idling, the SDK and the interfaces. At 4c6a9274, Switchback cost 0.168, 0.172 and 0.171 in `benchmarks.jetstream`.
+JetStream cost 0.225, 0.229 and 0.229 with one stream, and 0.295, 0.303 and 0.303 with one for each cluster.
+
+`python -m benchmarks.failover --row fiftyfold --nodes 60000 --rate 25e6 --servers 7 --ramp 25 --at 18 --after 12 --boundary 40 --drain 60` ran at two commits by turns. Times are in seconds.
+
+| Commit | Run | Found dead | Last shard owned | Wait: median, p99, worst (goal 5) | The same, before the kill | Longest stall of a sender | The cores' wait for their host, in all |
+|---|---|---|---|---|---|---|---|
+| 741170ac | 1 | 1.6 | 4.0 | 1.48, 4.9, **7.0** | 0.90, 1.7, 1.9 | 1.60 | 57 |
+| | 2 | 1.3 | 2.7 | 0.86, 2.3, 4.4 | 0.84, 1.4, 1.6 | 0.96 | 21 |
+| | 3 | 1.6 | 3.0 | 0.88, 2.2, 3.9 | 0.80, 1.4, 1.9 | 0.60 | 5 |
+| b478974d | 1 | 1.1 | 2.7 | 0.86, 2.1, 4.6 | 0.78, 1.4, 2.0 | 0.82 | 9 |
+| | 2 | 1.4 | 2.8 | 0.82, 2.2, 4.0 | 0.76, 1.5, 2.1 | 0.70 | 12 |
+| | 3 | 1.3 | 3.1 | 0.84, 2.2, 4.7 | 0.74, 1.3, 2.0 | 0.68 | 15 |
+
+Every total was exact, and nothing was excluded as `clock`. The run that missed the goal had the most CPU withheld by the host, and failed the rig's check that no sender stalls for a second.
+
+These are the middleware's microseconds as it became native, in three runs at a load of 30 to 55. "At best" is the best of 150 rounds at a load of 10.
+
+| | Before it was native | Native | At best | Goal |
+|---|---|---|---|---|
+| The floor, under ASGI | 1.6, 1.7, 2.2 | 2.1, 2.2, 2.1 | 1.2 | |
+| ASGI under uvicorn | 19, 22, 22 | 5.6, 6.5, 6.0 | **3.8** | 2.2 |
+| The same, for a handler that waits | 60, 63, 66 | 7.1, 7.9, 7.8 | | |
+| The same, where it reads ahead | 51, 66, 71 | **30, 41, 36** | | 2.2 |
+| WSGI, for a list | 16, 21, 20 | 2.6, 3.6, 3.8 | 2.0 | 2.2 |
+| WSGI, for another body, as from Flask or Django | 23, 26, 25 | 5.4, 5.7, 5.9 | **3.2** | 2.2 |
+| ASGI with baggage in and out, of 52 bytes for one experiment | 69, 79, 74 | 10.1, 10.2, 10.3 | **6.1** | 5 |
+| The same, of 290 bytes for a hundred | 162 | 10.3, 11.9, 10.4 | 6.1 | 8 |
+
+Around Starlette it added 7.5, 8.4 and 5.9 µs, beside 79, 86 and 79 for `starlette-exporter`, and 271, 275 and 256 for OpenTelemetry's ASGI instrumentation.

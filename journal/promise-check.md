@@ -69,3 +69,40 @@ a name of its own, and just those must be named. `test_a_client_is_missing_for_j
 | All 45, at 0bcaac2b | 100 to 460 | **28** | A seal lacked 120 rows of a damaged Java client, and did not name them. That is mended. The rest were faults of the check, limits on time, faults that came too late, and rows excluded as `clock`. |
 | 14 of those that failed, and 3 of the new parts `candidates` and `rebuild`: the latest run of each | 55 to 330 | **12** | `workers`, twice: waits and halts were slow, and a starved newborn's first rows were late. `split` and `regions`: up to 151 more rows were `clock` than the check allows. `relays`: a loss was named that had not happened. |
 | All 57, after the last change to the product | | **53** | [Four runs](../docs/benchmarks.md#the-promises-under-faults), whose causes are not established. |
+
+## Release 0.8.0, on an overloaded machine
+
+We added the parts `pauses`, `quiet` and `launch`, and ran the check on four seeds beside other work. A sleeper logged the load, its own stalls and the time of an `fsync`.
+The load was seldom under 45. At about 150, even an install of 0.7.0 missed etcd's deadlines and let leases end.
+
+| Seed | Commit | Load | Runs that ended | Passed |
+|---|---|---|---|---|
+| 7301 | ee692191 | 145 to 170 | 2, before we stopped it | 0 |
+| 7302 | 08b94154 | 45 to 150 | 21 | 16 |
+| 7303 | 0cc68b76 | 65 to 210 | 14, of which we deleted one's folder by mistake while it ran | 8 |
+| 7304 | ef54a0cd | 70 to 420 | 32 | 23 |
+| 7304, six that had failed and seven on a lone server | ef54a0cd | 70 to 460 | 13 | The seven |
+
+The last row was meant for a quiet machine. Our wrong guess was that a dip in runnable processes would last, and our own 13 runs then made the load.
+Both peaks came while `relays` ran, which starts 1,000 processes a second. Run that part by itself.
+
+| What failed | What the record shows |
+|---|---|
+| `full-disk`, four times: the disks did not fill. | A loop like its generator got 0.12 s of CPU in 1.86 s. We did not see them fill on three servers, so a second cause is not ruled out. |
+| `outages`: a halt was not committed. | It was sent after the experiment's end, at 120 to 151 s of 120. |
+| `outages`, once: a death was dated 57 ms late, of 50 allowed. | The load was 257. |
+| `zones`, `regions`, `homes`, `upgrade`: the faults outlasted the load. | An evacuation of 25 s took a minute with its restarts. One batch waited 16.1 s at a load of 200. In `homes`, `mark` found no node, so `give-up` never ran, and the lost home could not be exported. |
+| `candidates`: the verdict was withheld. | The agent's log has flips up to 2 s late. Those rows were excluded, and none counted under a wrong value. |
+| `cache`: no control came after SIGTERM. | The signal met an agent that had not yet logged its first line after 8 s. The one before had been killed with its watchdog. |
+| `relays`, `split`: up to 55 rows were `clock`. | They were dated 120 to 218 ms early, at a kept window's end. In `relays` they truly finished in the next block, so excluding them was right. |
+| `relays`: a Java client that had closed was a death. | The relay waited its whole 3 s for an exit status, and the rig reaps late. The worker's own hook calls `Runtime.halt`, which can cut the SDK's hook short. That is inferred, and not reproduced. |
+| `relays`, once: a death was dated 1.8 s early. `split`, once: a halt took over a second. | The load was over 250. Neither was traced further. |
+| `workers`, three times: slow halts, and twice lost connections. | The check's own loop of 5 ms ran every 200 ms or so. The lost connections, 9 and 1, are **not explained** beyond the load, which was over 150. |
+| `pauses`, once: it named two clusters too many. | Their shards moved 0.2 s before the command's last look, so no owner answered for them. |
+| Two halts never confirmed. | An address left a server 0.5 s before its agent was killed, or just after the agent had set control there and before it read it back. The agent cannot reach that server again, and says so. |
+| `launch`: one row was absent. | It finished 0.4 ms before the launch's end, and was dated at the end. The other experiment's export has it. The check now goes by that time. |
+
+Two things were the product's or the manual's.
+
+- The changelog said to `edit` in `may_evict` before upgrading agents. An edit takes a lease, so the new agents refused treatment meanwhile, and the verdict was withheld. With a wait for the time that `edit` prints, it was `better`.
+- If an experiment is created before its shared target's agent is known, it gets the staged coin. It can still win, and `launch` accepts it. The first stage is then one cluster, which the agent never allows, so the launch stays on control and earns nothing.

@@ -34,7 +34,7 @@ on the safe side, where the count of clients would not: a thousand short jobs wo
 
 ## What was measured
 
-[The manual](../docs/relay.md#what-it-costs) has the present figures. All of these are single runs on a shared, busy machine.
+[The manual](../docs/specification/relay.md#what-it-costs) has the present figures. All of these are single runs on a shared, busy machine.
 
 | Change | Before | After |
 |---|---|---|

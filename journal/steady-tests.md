@@ -155,7 +155,7 @@ A second model read 51 changed tests, up to ed0d584b. It accepted the one for lu
 The tests that were thought at risk ran 20 times each, at loads of about 15 to 105 on 32 cores. The chart's test, test_whose_debt, test_damaged_spools and test_ring never failed.
 Nor did the limit of 2 s in test_silent_member, whose longest pause in 24 further runs was 0.11 s. Two tests were unsteady.
 
-**`test_etcd_commits_while_a_seat_is_vacated_in_a_container`** is expected to fail, and passed 2 runs of 20, which fails the suite. etcd pauses only for what is left of a blocked write
+**`test_etcd_commits_while_an_etcd_member_is_vacated_in_a_container`** is expected to fail, and passed 2 runs of 20, which fails the suite. etcd pauses only for what is left of a blocked write
 when the member is removed. We guessed that a write blocks for 10 s, and filled the socket later. That was worse: 4 of 24 runs had no pause of 2 s. Timings showed that it mostly blocks for 5 s,
 and at times begins before the test's own write. So the timing is as it was, and the test demands a short pause in each of eight runs. It ends at the first long one. The two other expected failures
 that rest on etcd's races do the same.

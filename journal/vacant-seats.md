@@ -64,7 +64,7 @@ evidence that it could later see tells it what happened meanwhile. And a running
 ## Checks
 
 `tests/deploy/test_turn.py` compares the rule with a search of all majorities, for every mix of witnesses, vacant seats and absent members among
-three and five. `tests/deploy/test_vacancy.py` runs real members through each case above, with C paused for step 6.
+three and five. `tests/deploy/test_placeholder_members.py` runs real members through each case above, with C paused for step 6.
 
 `python -m benchmarks.etcd_soak --one-dead --rounds 15` adds this to every round of the soak: kill or pause a server until its seat is vacant,
 then kill and restart the survivors twice. The usual kills and a harmed disk follow. With seed 2 on etcd 3.4.23 and seed 1 on 3.5.16, it lost

@@ -44,3 +44,31 @@ No. The old settings were run again, while the flipped copy's own counters were 
 The cache itself swings, with the period of a fare's life, and the second crest lies just after a washout of 10 s. Each block's sealed hit rate was within 0.22 points of the
 service's own, whose window is up to a scrape apart. So the check was right. The p90's interval was -53% to +28%, from buckets that are each 25% wide, against a margin of 1%.
 It could never have been decided, and it said so.
+
+## Why the short run's test failed by chance
+
+It demanded that the estimate lie within one interval's width of the truth, and CI found +5.09 points (+4.63 to +5.56) for a truth of +6.10.
+So twelve short runs logged every answer of all three copies, at loads of 40 to 80 on 32 cores. Figures are in points of hit rate.
+
+| Guess | What was measured |
+|---|---|
+| The product miscounts. | No. In all twelve, both effects were the weighted mean of the sealed pairs, to 14 places. In later runs each scrape's included rows equalled a run of the pod's own answers. |
+| Rows of the other arm, around the killed primary | No. The estimate left that pair out in all twelve. |
+| The washout is too short. | Not mainly. The estimate less the truth averaged +0.03, so there is no bias to speak of. |
+| The truth is of other caches. | **Yes.** In the same windows, the flipped copy on LRU lay from 1.39 below the LRU copy to 0.63 above it. On LFU it lay 0.05 to 0.49 below the LFU copy. |
+| Each server's hash seed | In part, perhaps. With one seed, that range on LRU was 0.8 wide in six runs, and 2.0 without. |
+
+A copy keeps its level for the whole run, so more blocks do not average it away, and the interval rightly leaves it out. The miss had a standard deviation of 0.5.
+The limit was itself random, from 0.96 upwards, and 0.93 in CI. So it was about two deviations on a quiet machine, where intervals are narrowest.
+Latency's limit had the same fault: a pause of one copy that never flips moves the truth, and not the interval.
+
+| Option | Outcome |
+|---|---|
+| A wider limit alone | It would pass an estimate that is wrong by half. |
+| One hash seed | Redis lacks the setting, and a difference remains. |
+| The flipped copy's own mean, with the old limit | It failed 1 of 5 runs with pauses, since it counted a pair that the estimate rightly left out. |
+| Recount the effect from the flipped copy's own answers | Chosen. It holds to one part in a million, where the old limit was about a fifth of the effect. |
+
+The test finds the searches behind every included row, demands that they ended in the kept window, and recomputes both effects from them. Only a pair with over a quarter of a block excluded may be left out.
+The copies that never flip still show that the arms were really served. The hit effect must have their sign, and lie within 2.5 points, or five deviations, plus the interval's width.
+That alone no longer notices carry-over of a fifth of the effect, which the old limit did in about half of runs. The full run and the calibration do.

@@ -125,7 +125,7 @@ Of the figures that were worse in every new run than in any old one, these matte
 
 Two benchmarks printed a check of their answers but did not assert it. Both checks failed in all three new runs, and in no old one.
 
-- `series` counted 1,608,000 of 2,400,000 requests over OTLP. Its 100 sources shared one start, to the nanosecond, so [the rule for forks](../docs/existing-metrics.md#first-values) took 99 first exports
+- `series` counted 1,608,000 of 2,400,000 requests over OTLP. Its 100 sources shared one start, to the nanosecond, so [the rule for forks](../docs/specification/sources.md#choosing-counter) took 99 first exports
   for baselines. Each source now has its own start. The cost is read from the second export on, and was not measured again.
 - In `audit`, the command exited with 1. At a small size, the digests of the replay differed from those in the log, which the benchmark writes without a server. Logs that servers wrote passed, in `interfaces`.
 

@@ -94,4 +94,4 @@ An independent check found each as strict as before.
 | `test_a_paused_peer_costs_a_replay_one_short_wait` | It paused `a`, which was asked first by name. It now pauses whichever the layout puts first, with the same limits. |
 | `one_sync_is_enough`, a planted bug | It gives the writer a layout that needs one copy, in place of the number. |
 | `test_it_ends_when_a_pack_expires_before_it_is_repaired` | Its servers say that their logs are checked, since it has no logs. |
-| `test_running_servers_with_every_copy_and_every_seat_are_removed_together` | It gave way to a test of the copies at each removal, which is stricter about those. A later independent check missed the removal of every seat, and restored it beside that. It found the set-up that `test_await_copies.py` shares unchanged. |
+| `test_running_servers_with_every_copy_and_every_etcd_member_are_removed_together` | It gave way to a test of the copies at each removal, which is stricter about those. A later independent check missed the removal of every seat, and restored it beside that. It found the set-up that `test_await_copies.py` shares unchanged. |

@@ -11,7 +11,7 @@ ROOT = Path(__file__).resolve().parent.parent
 WHOLE = tomllib.loads((ROOT / "pyproject.toml").read_text("utf-8"))
 PROJECT = WHOLE["project"]
 PACKAGES = "switchback.node", "switchback.wire"
-MODULES = "clock", "config", "errors", "spans", "timing", "agent.middleware", "agent.openfeature"
+MODULES = "clock", "config", "errors", "formats", "spans", "timing", "agent.middleware", "agent.openfeature"
 STABLE_ABI = not sysconfig.get_config_var("Py_GIL_DISABLED")
 
 setup(
@@ -20,7 +20,7 @@ setup(
     description="Switchback's SDK and middleware, without its servers and commands",
     python_requires=PROJECT["requires-python"],
     install_requires=[
-        each for each in PROJECT["dependencies"] if re.match(r"(backports\.zstd|blake3|msgspec)\b", each)
+        each for each in PROJECT["dependencies"] if re.match(r"(backports\.zstd|msgspec)\b", each)
     ],
     extras_require={"openfeature": PROJECT["optional-dependencies"]["openfeature"]},
     package_dir={"": "../src"},

@@ -1,7 +1,6 @@
 """Real installs for any test. Each fixture's value is a ready `switchback.deploy.install.Install`."""
 
 import gc
-import itertools
 import os
 import socket
 import subprocess
@@ -18,44 +17,13 @@ from switchback.deploy import ports
 from switchback.deploy.install import Install
 from switchback.server.placement.workers import CORES_VARIABLE
 
-pytest_plugins = ["tests.pauses", "tests.phases"]
+pytest_plugins = ["tests.failures", "tests.order", "tests.pauses", "tests.phases", "tests.room"]
 
 # By default an example that takes 200 ms fails, and on a busy machine any example can.
 settings.register_profile("untimed", settings(), deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("untimed")
 # Dozens of servers share this machine, so none may take all its cores for its own.
 os.environ.setdefault(CORES_VARIABLE, "2")
-LONGEST = (
-    "tests/simulation/test_long_storms.py",
-    "tests/calibration/test_targets.py::test_a_case_meets_its_targets[power/4c-60/30-",
-    "tests/calibration/test_targets.py::test_carry_over_in_the_fleets",
-    "tests/calibration/test_targets.py::test_a_small_gain",
-    "tests/analysis/test_power.py::test_a_plan_has_at_most",
-    "tests/halting/test_culprit.py::test_only_the_culprit",
-    "tests/halting/test_near_a_limit.py::test_errors_that_hover",
-    "tests/halting/test_slow_harm.py::test_harm_that_heals_slowly_is_halted_among",
-    "tests/simulation/test_crowd.py::test_it_finds_the_storm",
-    "tests/simulation/test_planted_bugs.py::test_the_checker_finds[promise 2",
-    "tests/simulation/test_races.py::test_the_checker_finds[a_lone_wall_clock",
-    "tests/simulation/test_seeds.py::test_a_seed_is_one_history",
-    "tests/agent/kubernetes/test_example.py",
-    "tests/agent/series/test_central_example.py",
-    "tests/agent/test_crashes.py::test_the_manual_s_first_recipe",
-    "tests/agent/test_example.py",
-    "tests/backup/test_s3.py::test_a_backup_needs_nothing",
-    "tests/backup/test_s3.py::test_a_restore_s_retention",
-    "tests/contracts/targets/test_manual.py",
-    "tests/contracts/targets/test_targets.py::test_a_healthy_fleet",
-    "tests/deploy/test_changes.py::test_running_servers_with_every_copy",
-    "tests/deploy/test_changes.py::test_two_dead_servers",
-    "tests/halting/test_a_hundred_experiments.py",
-    "tests/relay/test_example.py",
-    "tests/reports/test_expired.py::test_raw_measurements_expire",
-    "tests/scenarios/test_promise_check.py",
-    "tests/scenarios/test_scenarios.py",
-    "tests/server/test_split_live.py::test_every_command",
-)
-"""Those that take about a minute or more. `make pytest` prints the slowest."""
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -68,18 +36,6 @@ def pytest_collection_finish() -> None:
     """Or else each full collection walks every test, and stalls the nodes in this process meanwhile."""
     gc.collect()
     gc.freeze()
-
-
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
-    """Start the longest tests of this phase first. Each worker begins with one slice of this list."""
-    longest = [item for item in items if item.nodeid.startswith(LONGEST)]
-    others = (item for item in items if not item.nodeid.startswith(LONGEST))
-    workers, ordered = getattr(config, "workerinput", {}).get("workercount", 1), []
-    for worker in range(workers):
-        size, first = (len(items) - len(ordered)) // (workers - worker), longest[worker::workers]
-        ordered += [*first, *itertools.islice(others, max(0, size - len(first)))]
-    items[:] = [*ordered, *others]
 
 
 @pytest.fixture(scope="module", autouse=True)

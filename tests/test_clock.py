@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from switchback.clock import DRIFT_PPM, Fix, Interval, observe
+from switchback.clock import DRIFT_PPM, Interval, TimeBounds, observe
 
 DELAY = st.integers(0, 2_000_000)
 
@@ -15,18 +15,18 @@ def test_the_interval_holds_fleet_time_whatever_the_delays_and_drift(offset_us, 
     def fleet_us(monotonic_us):
         return offset_us + monotonic_us + monotonic_us * ppm // 1_000_000
 
-    fix, now_us = None, 0
+    time_bounds, now_us = None, 0
     for out_us, back_us, idle_us in trips:
         answer_us = fleet_us(now_us + out_us)
-        fix = observe(fix, now_us, Interval(answer_us, answer_us), now_us + out_us + back_us)
+        time_bounds = observe(time_bounds, now_us, Interval(answer_us, answer_us), now_us + out_us + back_us)
         now_us += out_us + back_us + idle_us
-        assert fix.at(now_us).low_us <= fleet_us(now_us) <= fix.at(now_us).high_us
+        assert time_bounds.at(now_us).low_us <= fleet_us(now_us) <= time_bounds.at(now_us).high_us
 
 
 def test_a_slow_round_trip_does_not_widen_a_good_fix():
-    fix = observe(Fix(0, Interval(1000, 1010)), 0, Interval(1050, 1050), 100_000)
-    assert fix.then.high_us - fix.then.low_us < 200
+    time_bounds = observe(TimeBounds(0, Interval(1000, 1010)), 0, Interval(1050, 1050), 100_000)
+    assert time_bounds.then.high_us - time_bounds.then.low_us < 200
 
 
 def test_a_contradiction_means_that_fleet_time_stepped():
-    assert observe(Fix(0, Interval(0, 10)), 0, Interval(10**9, 10**9), 10).then.low_us == 10**9
+    assert observe(TimeBounds(0, Interval(0, 10)), 0, Interval(10**9, 10**9), 10).then.low_us == 10**9

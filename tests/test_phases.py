@@ -1,4 +1,4 @@
-"""The suite's own tools: its phases, and its pauses."""
+"""The suite's own tools: its phases, their order and pace, its pauses, and how it tells of failures."""
 
 import os
 import signal
@@ -10,9 +10,9 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from tests import phases
+from tests import order, phases, room
 from tests.pauses import pause
-from tests.waiting import strike
+from tests.waiting import strike, until
 
 ROOT = Path(__file__).parents[1]
 CASES = """
@@ -35,6 +35,18 @@ def test_server():
     with contextlib.suppress(BaseException), socket.socket() as listener:
         listener.bind(("127.0.0.1", 0))
 """
+FAILING = """
+import os, time, pytest
+
+@pytest.fixture
+def server():
+    yield
+    print("the server's log")
+
+def test_fails(server): assert len("ab") == 3
+def test_goes_on():
+    while not os.path.exists("seen"): time.sleep(0.02)
+"""
 
 
 @pytest.mark.wall_clock
@@ -53,6 +65,43 @@ def test_no_case_that_starts_a_process_or_a_server_goes_unmarked(tmp_path):
     assert outcomes("wall_clock") == {"test_by_fixture": True, "test_by_mark": True}
     refused = dict.fromkeys(["test_process", "test_fixture", "test_server"], False)
     assert outcomes("not wall_clock") == {"test_plain": True} | refused
+
+
+def test_every_case_that_is_named_as_long_exists():
+    for file, _, case in (name.partition("::") for name in order.LONGEST):
+        assert f"def {case.partition('[')[0]}" in (ROOT / file).read_text(), (file, case)
+
+
+def test_each_worker_begins_with_its_share_of_the_longest():
+    assert "".join(order.dealt("ABCD", "uvwxyz", workers=3)) == "ADu" + "Bvw" + "Cxyz"
+
+
+@pytest.mark.parametrize("busy_for_s, least_s, most_s", [(0, 0, 0), (20, 20, 28), (9999, 60, 68)])
+def test_a_further_worker_waits_for_room_but_not_for_ever(busy_for_s, least_s, most_s):
+    clock = SimpleNamespace(now_s=0)
+
+    def busy_percent(for_s):
+        clock.now_s += for_s or 0
+        return 90 if clock.now_s < busy_for_s else 50
+
+    room.Room(busy_percent, lambda: clock.now_s).wait()
+    assert least_s <= clock.now_s <= most_s
+
+
+@pytest.mark.wall_clock
+def test_a_failure_is_printed_with_its_logs_while_the_run_goes_on(tmp_path):
+    (tmp_path / "test_it.py").write_text(FAILING)
+    command = [sys.executable, "-m", "pytest", "-p", "tests.failures", "--failures-at-once", "-n", "1"]
+    env = {"PYTHONPATH": str(ROOT), "PATH": os.environ["PATH"]}
+    with (log := tmp_path / "log").open("w") as file:
+        run = subprocess.Popen(command, cwd=tmp_path, env=env, stdout=file)
+    try:
+        until(lambda: "the server's log" in log.read_text())
+        assert "test_it.py::test_fails" in log.read_text() and "assert 2 == 3" in log.read_text()
+        assert run.poll() is None
+    finally:
+        (tmp_path / "seen").touch()
+        run.wait()
 
 
 def test_every_path_that_is_named_exists():

@@ -1,6 +1,8 @@
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Random;
@@ -46,21 +48,31 @@ final class Load {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         load.run(pool);
         load.run(pool);
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long beforeBytes = allocatedBytes(threads);
         long beforeNs = system.getProcessCpuTime();
         long treated = load.run(pool);
         double cpuNs = (double) (system.getProcessCpuTime() - beforeNs) / (ROUNDS * THREADS * BURST);
+        long bytes = (allocatedBytes(threads) - beforeBytes) / (ROUNDS * THREADS * BURST);
         pool.shutdown();
         load.node.close(Duration.ofMinutes(2));
         Stats stats = load.node.stats();
         System.out.println(Settings.of(Map.of(
                 "cpu_ns",
                 cpuNs,
+                "bytes",
+                bytes,
                 "treated",
                 treated,
                 "recorded",
                 stats.recorded(),
                 "acknowledged",
                 stats.acknowledged())));
+    }
+
+    private static long allocatedBytes(ThreadMXBean threads) {
+        return Arrays.stream(threads.getThreadAllocatedBytes(threads.getAllThreadIds()))
+                .sum();
     }
 
     /** Returns how many requests got treatment. */

@@ -54,7 +54,7 @@ func (n *Node) lockLane(l *lane) *lane {
 	return l
 }
 
-func (n *Node) store(r *Request, s *shape, values []Value) {
+func (n *Node) store(r *Request, s *shape, values []Value, endedNs int64) {
 	l := n.lockLane(r.lane)
 	l.recorded++
 	if l == r.lane && r.isCounted {
@@ -67,7 +67,7 @@ func (n *Node) store(r *Request, s *shape, values []Value) {
 	for i := range values {
 		row[1+i] = math.Float64bits(values[i].number)
 	}
-	row[len(row)-1] = uint64(rowTime(r.beganNs, monotonicNs()))
+	row[len(row)-1] = uint64(rowTime(r.beganNs, endedNs))
 	if f := n.file; f != nil && !n.isClosed && l.chunk == nil && l.write(f, s, row) {
 		l.written++
 	} else {

@@ -19,9 +19,28 @@ type Visit struct {
 	mu      sync.Mutex
 	node    *Node
 	request Request
+	baggage []string // The caller's.
 	values  []Value
-	room    [6]Value
-	writer  responseWriter
+	room    [2]Value
+
+	// What its handler is given. They are here so that a request makes one allocation, of 512 bytes.
+	writer responseWriter
+	given  http.Request
+}
+
+// A visitContext is the server's context for a request, and gives its visit too.
+type visitContext Visit
+
+func (c *visitContext) Deadline() (time.Time, bool) { return c.writer.ctx.Deadline() }
+func (c *visitContext) Done() <-chan struct{}       { return c.writer.ctx.Done() }
+func (c *visitContext) Err() error                  { return c.writer.ctx.Err() }
+func (c *visitContext) String() string              { return "switchback.Visit" }
+
+func (c *visitContext) Value(key any) any {
+	if _, isOurs := key.(visitKey); isOurs {
+		return (*Visit)(c)
+	}
+	return c.writer.ctx.Value(key)
 }
 
 type visitKey struct{}
@@ -44,6 +63,15 @@ func (v *Visit) Arm(experiment string) string {
 func (v *Visit) Settings(experiment string) Settings {
 	request := v.answering()
 	return request.Settings(experiment)
+}
+
+// Baggage returns the baggage header for a call to another service. If that is of the same cluster and has another
+// arm, it excludes its measurement as mixed. The caller's other members are passed on.
+func (v *Visit) Baggage() string {
+	if v.node == nil {
+		return ""
+	}
+	return v.node.baggage(v.answering().variant.pin, v.baggage)
 }
 
 func (v *Visit) answering() Request {
@@ -89,51 +117,65 @@ func (v *Visit) indexOf(value Value) int {
 // an error, so a handler that then answers by hand must set error itself.
 func (n *Node) Middleware(next http.Handler, skip ...string) http.Handler {
 	n.hasMiddleware.Store(true)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx := r.Context()
-		if outer, _ := ctx.Value(visitKey{}).(*Visit); outer != nil && outer.node == n || slices.Contains(skip, r.URL.Path) {
-			next.ServeHTTP(w, r)
-			return
-		}
-		v := &Visit{node: n, request: n.Begin(), writer: responseWriter{ResponseWriter: w, ctx: ctx, asked: r}}
-		v.values, v.writer.visit = v.room[:0], v
-		if server, ok := ctx.Value(http.ServerContextKey).(*http.Server); ok && server.WriteTimeout > 0 {
-			v.writer.deadline = time.Now().Add(server.WriteTimeout)
-		}
-		hasReturned := false
-		defer func() { v.end(hasReturned) }()
-		next.ServeHTTP(&v.writer, r.WithContext(context.WithValue(ctx, visitKey{}, v)))
-		hasReturned = true
-	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.serve(next, skip, w, r) })
+}
+
+// serve is no closure, since the compiler inlines nothing into one that it has copied.
+func (n *Node) serve(next http.Handler, skip []string, w http.ResponseWriter, r *http.Request) {
+	ctx := r.Context()
+	if outer, _ := ctx.Value(visitKey{}).(*Visit); outer != nil && outer.node == n || slices.Contains(skip, r.URL.Path) {
+		next.ServeHTTP(w, r)
+		return
+	}
+	v := new(Visit)
+	v.node, v.request, v.values = n, n.Begin(), v.room[:0]
+	v.writer = responseWriter{ResponseWriter: w, ctx: ctx, visit: v, hasNoBody: r.Method == http.MethodHead}
+	v.given = *r.WithContext((*visitContext)(v))
+	if v.baggage = r.Header["Baggage"]; v.baggage != nil {
+		n.compare(&v.request, v.baggage)
+	}
+	if server, ok := ctx.Value(http.ServerContextKey).(*http.Server); ok && server.WriteTimeout > 0 {
+		v.writer.deadlineNs = v.request.beganNs + int64(min(server.WriteTimeout, farthest))
+	}
+	hasReturned := false
+	defer func() { v.end(hasReturned) }()
+	next.ServeHTTP(&v.writer, &v.given)
+	hasReturned = true
 }
 
 func (v *Visit) end(hasReturned bool) {
 	w := &v.writer
-	hasTimedOut := errors.Is(w.ctx.Err(), context.DeadlineExceeded) || hasReturned && w.hasMissedDeadline()
-	isAbandoned := w.isAbandoned() && !hasTimedOut
+	hasTimedOut := hasReturned && w.hasMissedDeadline()
+	err := w.ctx.Err()
+	hasTimedOut = hasTimedOut || errors.Is(err, context.DeadlineExceeded)
+	isAbandoned := err != nil && w.isAbandoned() && !hasTimedOut
 	w.noteStatus(http.StatusOK)
 	isBroken := !hasReturned || w.hasLength && w.unwritten != 0
+	endedNs := monotonicNs()
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	values := append(make([]Value, 0, 8), v.values...)
 	for _, value := range [...]Value{
-		Metric("latency_ms", float64(monotonicNs()-v.request.beganNs)/float64(time.Millisecond)),
+		Metric("latency_ms", float64(endedNs-v.request.beganNs)/float64(time.Millisecond)),
 		Flag("error", w.hasFailed || hasTimedOut || isBroken && !isAbandoned),
 		Flag("abandoned", isAbandoned),
 	} {
 		if v.indexOf(value) < 0 {
-			v.values = append(v.values, value)
+			values = append(values, value)
 		}
 	}
-	v.request.Record(v.values...)
+	v.request.record(endedNs, values)
 }
+
+// farthest keeps a deadline from overflowing.
+const farthest = 1 << 61
 
 type responseWriter struct {
 	http.ResponseWriter
 	ctx                             context.Context
 	visit                           *Visit
-	asked                           *http.Request
-	deadline                        time.Time // For writes, or zero.
-	unwritten                       int64     // Of its Content-Length.
+	deadlineNs                      int64 // For writes, or 0.
+	unwritten                       int64 // Of its Content-Length.
 	hasStatus, hasLength, hasFailed bool
 	hasNoBody                       bool
 	isAnswered                      bool // All of it has left the server's buffers, so its client may go.
@@ -154,11 +196,13 @@ func (w *responseWriter) noteSent(wasAbandoned bool) {
 
 // hasMissedDeadline flushes if the deadline has passed, since a buffered answer would fail only after the handler.
 func (w *responseWriter) hasMissedDeadline() bool {
-	return !w.deadline.IsZero() && time.Now().After(w.deadline) && errors.Is(w.FlushError(), os.ErrDeadlineExceeded)
+	return w.deadlineNs != 0 && monotonicNs() > w.deadlineNs && errors.Is(w.FlushError(), os.ErrDeadlineExceeded)
 }
 
 func (w *responseWriter) SetWriteDeadline(deadline time.Time) error {
-	w.deadline = deadline
+	if w.deadlineNs = 0; !deadline.IsZero() {
+		w.deadlineNs = max(1, monotonicNs()+int64(min(time.Until(deadline), farthest)))
+	}
 	return http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)
 }
 
@@ -171,10 +215,10 @@ func (w *responseWriter) noteStatus(status int) {
 		return
 	}
 	w.hasStatus, w.hasFailed = true, isFailure(status) && !w.isAbandoned()
-	w.hasNoBody = w.asked.Method == http.MethodHead || status == http.StatusNoContent || status == http.StatusNotModified
-	if text := w.Header().Get("Content-Length"); text != "" && !w.hasNoBody {
-		length, err := strconv.ParseInt(text, 10, 64)
-		w.unwritten, w.hasLength = w.unwritten+length, err == nil && length >= 0
+	w.hasNoBody = w.hasNoBody || status == http.StatusNoContent || status == http.StatusNotModified
+	if texts := w.Header()["Content-Length"]; len(texts) > 0 && !w.hasNoBody {
+		length, err := strconv.Atoi(texts[0])
+		w.unwritten, w.hasLength = w.unwritten+int64(length), err == nil && length >= 0
 	}
 }
 
@@ -223,8 +267,8 @@ func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if err != nil {
 		return conn, buffered, err
 	}
-	w.deadline = time.Time{}
-	if !asksForAnotherProtocol(w.asked) {
+	w.deadlineNs = 0
+	if !asksForAnotherProtocol(&w.visit.given) {
 		isWhole := w.hasLength && w.unwritten == 0
 		w.hasStatus, w.hasFailed = true, w.hasFailed || !isWhole && !w.isAbandoned()
 		return conn, buffered, nil

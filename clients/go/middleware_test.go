@@ -176,3 +176,19 @@ func TestAHandlerHasItsArmAndCanAddMetricsFlushAndHijack(t *testing.T) {
 		t.Error("there is an arm outside the middleware")
 	}
 }
+
+func TestARequestThroughTheMiddlewareMakesOneAllocationAndKeepsItsContext(t *testing.T) {
+	ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), t, "kept"), time.Hour)
+	defer cancel()
+	handler := testNode(t).Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		given := r.Context()
+		if _, ok := given.Deadline(); !ok || given.Value(t) != "kept" || given.Done() != ctx.Done() {
+			t.Fatal("the context has changed")
+		}
+		Current(given).Set(Flag("hit", Current(given).Arm("pool") == "treatment"))
+	}))
+	w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil).WithContext(ctx)
+	if allocations := testing.AllocsPerRun(10_000, func() { handler.ServeHTTP(w, r) }); allocations != 1 {
+		t.Errorf("a request makes %v allocations", allocations)
+	}
+}

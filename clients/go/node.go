@@ -70,6 +70,7 @@ type Node struct {
 	options   Options
 	followed  atomic.Pointer[file] // Whose table requests may use.
 	view      atomic.Pointer[view]
+	signer    atomic.Pointer[signer]
 	unstamped *variant
 	lanes     []lane
 	file      *file // Only the background goroutine changes this and the next, in withAllLanes.

@@ -50,16 +50,15 @@ func (r *Request) choice(experiment string) *choice {
 		return nil
 	}
 	p := r.variant.pin
-	for i := range p.choices {
-		if p.choices[i].Experiment == experiment {
-			if !p.asked[i].Load() {
-				p.file.noteAsked(experiment)
-				p.asked[i].Store(true)
-			}
-			return &p.choices[i]
-		}
+	i := p.indexOf(experiment)
+	if i < 0 {
+		return nil
 	}
-	return nil
+	if !p.asked[i].Load() {
+		p.file.noteAsked(experiment)
+		p.asked[i].Store(true)
+	}
+	return &p.choices[i]
 }
 
 // Arm returns the name of the request's arm. That is [Control] unless another was confirmed when it began.
@@ -86,7 +85,7 @@ func (r *Request) Stamps() []Stamp {
 	for _, s := range r.variant.pin.stamps {
 		r.choice(s.Experiment) // A stamp gives away its arm.
 	}
-	return slices.Clone(r.variant.pin.stamps)
+	return slices.Clone(r.variant.stamps)
 }
 
 // Label gives the measurement a label, such as its route. An empty value removes the label.
@@ -97,10 +96,12 @@ func (r *Request) Label(name, value string) {
 }
 
 // Record ends the request with up to 256 metrics. Only the first call counts.
-func (r *Request) Record(values ...Value) {
+func (r *Request) Record(values ...Value) { r.record(monotonicNs(), values) }
+
+func (r *Request) record(endedNs int64, values []Value) {
 	if r.end() {
 		values = values[:min(len(values), maxMetrics)]
-		r.variant.pin.node.store(r, r.variant.shapeOf(values), values)
+		r.variant.pin.node.store(r, r.variant.shapeOf(values), values, endedNs)
 	}
 }
 

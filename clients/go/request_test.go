@@ -121,3 +121,16 @@ func TestAWholeNumberMayBeWrittenAsAFloat(t *testing.T) {
 		t.Errorf("misread %+v", s)
 	}
 }
+
+func TestEachOfManyExperimentsHasItsOwnArm(t *testing.T) {
+	var choices []choice
+	for i := range 100 {
+		choices = append(choices, choice{Experiment: strconv.Itoa(i), Name: strconv.Itoa(-i)})
+	}
+	request := Request{variant: testNode(t).newPin(nil, choices, postedFile())}
+	for _, each := range append(choices, choice{Experiment: "unknown", Name: Control}) {
+		if got := request.Arm(each.Experiment); got != each.Name {
+			t.Errorf("%s got %s", each.Experiment, got)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package switchback
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"unicode"
@@ -25,14 +26,19 @@ const (
 
 type label struct{ name, value string }
 
-// A variant is a pin with some labels. Requests read its caches with no lock, so each change replaces one.
+// A variant is a pin with some labels, and perhaps some stamps mixed. Requests read its caches with no lock, so each
+// change replaces one.
 type variant struct {
 	pin        *pin
+	stamps     []Stamp
+	mix        string   // Which of them differ from the pin's.
 	columns    []string // One for each label, sorted.
 	next       atomic.Pointer[map[label]*variant]
 	shapes     atomic.Pointer[[]*shape]
 	isAdmitted bool
 }
+
+type variantKey struct{ mix, columns string }
 
 // A shape is a variant with some metrics.
 type shape struct {
@@ -52,18 +58,7 @@ func (v *variant) with(l label) *variant {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l = label{strings.Clone(l.name), strings.Clone(l.value)}
-	columns := p.combine(v.columns, l)
-	key := strings.Join(columns, "")
-	found := p.variants[key]
-	if found == nil {
-		if len(p.variants) >= maxCachedSteps {
-			key, columns = leftOut, []string{leftOut}
-		}
-		if found = p.variants[key]; found == nil {
-			found = &variant{pin: p, columns: columns}
-			p.variants[key] = found
-		}
-	}
+	found := p.variantOf(v.stamps, v.mix, p.combine(v.columns, l))
 	next := map[label]*variant{l: found}
 	if old := v.next.Load(); p.steps < maxCachedSteps && (old == nil || len(*old) < maxLabels*maxValues) {
 		if old != nil {
@@ -73,6 +68,31 @@ func (v *variant) with(l label) *variant {
 		p.steps++
 	}
 	return found
+}
+
+// stamped returns it with these stamps, which differ from the pin's only where they are mixed.
+func (v *variant) stamped(stamps []Stamp) *variant {
+	p, mix := v.pin, ""
+	for i := range stamps {
+		if stamps[i] != p.stamps[i] {
+			mix += strconv.Itoa(i) + ","
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.variantOf(stamps, mix, v.columns)
+}
+
+// variantOf needs the pin's lock.
+func (p *pin) variantOf(stamps []Stamp, mix string, columns []string) *variant {
+	key := variantKey{mix, strings.Join(columns, "")}
+	if p.variants[key] == nil && len(p.variants) >= maxCachedSteps && len(columns) > 0 {
+		key.columns, columns = leftOut, []string{leftOut}
+	}
+	if p.variants[key] == nil {
+		p.variants[key] = &variant{pin: p, stamps: stamps, mix: mix, columns: columns}
+	}
+	return p.variants[key]
 }
 
 // combine admits the first values that it meets. Past a limit, a label loses its value, or is left out.
@@ -128,7 +148,7 @@ func (v *variant) shapeOf(values []Value) *shape {
 		}
 	}
 	number := p.node.shapeCount.Add(1)%(1<<31-1) + 1
-	s.tag, s.definition = uint64(number)<<32|uint64(len(values)+2), definitionEntry(number, p.stamps, names, columns)
+	s.tag, s.definition = uint64(number)<<32|uint64(len(values)+2), definitionEntry(number, v.stamps, names, columns)
 	shapes := []*shape{s}
 	if old := v.shapes.Load(); old != nil && len(*old) < maxCachedShapes {
 		shapes = append(slices.Clone(*old), s)

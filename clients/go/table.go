@@ -32,13 +32,19 @@ type choice struct {
 	Settings   Settings
 }
 
+type span struct {
+	UntilNs      int64 `json:"until_ns"`
+	Stamps       []postedStamp
+	Choices      []int
+	Fingerprints []byte
+}
+
 type table struct {
-	Choices []choice
-	Spans   []struct {
-		UntilNs int64 `json:"until_ns"`
-		Stamps  []postedStamp
-		Choices []int
-	}
+	Choices     []choice
+	Spans       []span
+	SigningKeys [][]byte `json:"signing_keys"`
+	CallerKeys  [][]byte `json:"caller_keys"`
+	FleetLeadUs *int64   `json:"fleet_lead_us"`
 }
 
 // A pin is all that the requests under the same stamps and settings have in common.
@@ -47,15 +53,19 @@ type pin struct {
 	file    *file // Whose table it is from, or nil.
 	stamps  []Stamp
 	choices []choice
-	asked   []atomic.Bool // For each choice.
-	counts  []counts      // For each lane.
-	plain   variant       // With no labels.
+	indexes map[string]int // From 1, if there are many choices.
+	asked   []atomic.Bool  // For each choice.
+	counts  []counts       // For each lane.
+	plain   variant        // With no labels.
+
+	fingerprints []byte
+	members      members
 
 	noted, idlePolls int64 // These belong to session.report.
 
 	mu       sync.Mutex // For adding variants and shapes.
 	values   map[string]map[string]bool
-	variants map[string]*variant
+	variants map[variantKey]*variant
 	admitted int
 	steps    int
 }
@@ -64,6 +74,22 @@ type counts struct {
 	begun    atomic.Int64 // Less those that were discarded, or recorded in another lane.
 	recorded int64        // It needs the lane's lock.
 	_        [cacheLineBytes - 16]byte
+}
+
+// fewChoices are quicker to look through than to look up.
+const fewChoices = 4
+
+// indexOf returns -1 for an unknown experiment.
+func (p *pin) indexOf(experiment string) int {
+	if p.indexes != nil {
+		return p.indexes[experiment] - 1
+	}
+	for i := range p.choices {
+		if p.choices[i].Experiment == experiment {
+			return i
+		}
+	}
+	return -1
 }
 
 // open counts the requests that have not ended.
@@ -89,8 +115,14 @@ type view struct {
 func (n *Node) newPin(stamps []Stamp, choices []choice, f *file) *variant {
 	p := &pin{node: n, file: f, stamps: stamps, choices: choices}
 	p.asked, p.counts = make([]atomic.Bool, len(choices)), make([]counts, len(n.lanes))
-	p.values, p.variants = map[string]map[string]bool{}, map[string]*variant{"": &p.plain}
-	p.plain.pin = p
+	p.values, p.variants = map[string]map[string]bool{}, map[variantKey]*variant{{}: &p.plain}
+	p.plain.pin, p.plain.stamps = p, stamps
+	if len(choices) > fewChoices {
+		p.indexes = map[string]int{}
+		for i, each := range choices {
+			p.indexes[each.Experiment] = i + 1
+		}
+	}
 	start := &p.plain
 	for name, value := range n.options.Labels {
 		start = start.with(label{name, value})
@@ -123,15 +155,17 @@ func (n *Node) nextView(f *file) *view {
 	for number := f.load(tableNumber); v.file != f || v.number != number; number = f.load(tableNumber) {
 		v.file, v.number, v.table = f, number, new(table)
 		if json.Unmarshal(f.table(number), v.table) != nil {
-			v.table.Spans = nil
+			v.table = new(table)
 		}
+		n.noteKeys(v.table, f.load(leadNs))
 	}
 	last := v.start
 	v.start, v.untilNs = n.unstamped, math.MaxInt64
-	if stamps, choices, untilNs := v.table.at(monotonicNs() + f.load(leadNs)); untilNs != 0 {
-		v.start, v.untilNs = last, untilNs
+	if stamps, choices, s := v.table.at(monotonicNs() + f.load(leadNs)); s != nil {
+		v.start, v.untilNs = last, s.UntilNs
 		if p := last.pin; p.file != f || !slices.Equal(p.stamps, stamps) || !reflect.DeepEqual(p.choices, choices) {
 			v.start = n.newPin(stamps, choices, f)
+			v.start.pin.fingerprints = s.Fingerprints
 			n.newPins = append(n.newPins, v.start.pin)
 		}
 	}
@@ -140,7 +174,7 @@ func (n *Node) nextView(f *file) *view {
 }
 
 // at returns zeros once the table has run out.
-func (t *table) at(nowNs int64) (stamps []Stamp, choices []choice, untilNs int64) {
+func (t *table) at(nowNs int64) (stamps []Stamp, choices []choice, _ *span) {
 	for _, span := range t.Spans {
 		if nowNs >= span.UntilNs {
 			continue
@@ -150,11 +184,11 @@ func (t *table) at(nowNs int64) (stamps []Stamp, choices []choice, untilNs int64
 		}
 		for _, i := range span.Choices {
 			if i < 0 || i >= len(t.Choices) {
-				return nil, nil, 0
+				return nil, nil, nil
 			}
 			choices = append(choices, t.Choices[i])
 		}
-		return stamps, choices, span.UntilNs
+		return stamps, choices, &span
 	}
-	return nil, nil, 0
+	return nil, nil, nil
 }

@@ -32,6 +32,7 @@ func resizePool(experiment, arm string, settings switchback.Settings) error {
 }
 
 func search(w http.ResponseWriter, r *http.Request) {
+	began := time.Now()
 	connections, fares := pool.Load().(chan struct{}), make([]int, suppliers)
 	var group sync.WaitGroup
 	for i := range fares {
@@ -48,6 +49,7 @@ func search(w http.ResponseWriter, r *http.Request) {
 	visit := switchback.Current(r.Context())
 	visit.Label("route", "search")
 	visit.Set(switchback.Metric("fares", float64(len(fares))))
+	w.Header().Set("Server-Timing", fmt.Sprintf("search;dur=%f", time.Since(began).Seconds()*1000))
 	fmt.Fprintln(w, fares)
 }
 

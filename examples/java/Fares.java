@@ -46,6 +46,7 @@ final class Fares {
     }
 
     private void search(HttpExchange exchange) throws IOException {
+        long beganNs = System.nanoTime();
         Semaphore connections = pool;
         List<CompletableFuture<Integer>> asked = Stream.generate(
                         () -> CompletableFuture.supplyAsync(() -> ask(connections), threads))
@@ -55,6 +56,7 @@ final class Fares {
         Visit.current().label("route", "search").set("fares", fares.size());
         try (exchange) {
             byte[] body = fares.toString().getBytes(UTF_8);
+            exchange.getResponseHeaders().set("Server-Timing", "search;dur=" + (System.nanoTime() - beganNs) / 1e6);
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
         }

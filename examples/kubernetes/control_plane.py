@@ -75,9 +75,10 @@ class ControlPlane(ExitStack):
         return self
 
     def start(self, *command: object, **options) -> subprocess.Popen:
-        """It ends with the control plane."""
+        """It ends with the control plane. Linux may share the CPU by session, so each has its own."""
+        options = {"cwd": self.folder, "start_new_session": True} | options
         with (self.folder / f"{Path(str(command[0])).name}.log").open("a") as log:
-            process = subprocess.Popen(list(map(str, command)), cwd=self.folder, stderr=log, **options)
+            process = subprocess.Popen(list(map(str, command)), stderr=log, **options)
         self.callback(process.wait)
         self.callback(process.kill)
         return process

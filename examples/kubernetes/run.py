@@ -13,7 +13,6 @@ import sys
 import tempfile
 import time
 from contextlib import suppress
-from datetime import UTC, datetime
 from itertools import count
 from pathlib import Path
 from typing import NamedTuple
@@ -39,7 +38,7 @@ WARM_UP_S = 15
 EXPERIMENT = """
 name = "cpu-target"
 clusters = ["shop-01"]
-start = {start}
+start = "now"
 block = "{block_s}s"
 washout = "{washout_s}s"
 duration = "{duration_s}s"
@@ -171,15 +170,13 @@ async def experiment(plane: ControlPlane, kubelet: Kubelet, size: Size, seed: in
     async with asyncio.TaskGroup() as tasks:
         traffic = tasks.create_task(send_traffic(list(shops.values()), lags_s))
         await asyncio.sleep(WARM_UP_S)
-        start_s, duration_s = int(time.time()) + 15, size.blocks * size.block_s
-        start, file = datetime.fromtimestamp(start_s, UTC).isoformat(), plane.folder / "cpu-target.toml"
+        duration_s, file = size.blocks * size.block_s, plane.folder / "cpu-target.toml"
         arms = {"control": CONTROL, "treatment": TREATMENT}
-        file.write_text(
-            EXPERIMENT.format(start=start, duration_s=duration_s, seed=seed, **arms, **size._asdict())
-        )
+        file.write_text(EXPERIMENT.format(duration_s=duration_s, seed=seed, **arms, **size._asdict()))
         for command in ("create", "--check"), ("create",):
             print(await asyncio.to_thread(switchback, *command, file), file=sys.stderr)
-        await asyncio.sleep(start_s - time.time())
+        schedule = json.loads(await asyncio.to_thread(switchback, "schedule", "cpu-target", "--json"))
+        await asyncio.sleep(schedule["start_us"] / 1e6 - time.time())
         for shop in shops.values():
             shop.forget()
         lags_s.clear()

@@ -64,8 +64,10 @@ class Fleet(contextlib.ExitStack):
         self.serving: dict[str, list[int]] = {cluster: [] for cluster in CLUSTERS}
 
     def start(self, *command: object) -> subprocess.Popen:
+        """Linux may share the CPU by session, so each has its own."""
         with (self.folder / "log").open("a") as log:
-            process = subprocess.Popen(list(map(str, command)), cwd=self.folder, stdout=log, stderr=log)
+            options = {"cwd": self.folder, "stdout": log, "stderr": log, "start_new_session": True}
+            process = subprocess.Popen(list(map(str, command)), **options)
         self.callback(process.wait)
         self.callback(process.terminate)
         return process
@@ -169,7 +171,13 @@ def run(folder: Path, store: str) -> tuple[dict, str]:
                 sys.exit((folder / "log").read_text() + switchback("status"))
             time.sleep(2)
         results = json.loads(switchback("results", "batching", "--json"))
+        checks = results["metrics"][0]["checks"]
         report = {key: results[key] for key in ("verdict", "effect", "low", "high", "reasons", "notes")} | {
+            "failed": [each["name"] for each in checks if each["status"] == "failed"],
+            "included": {
+                arm: [block["counts"].get("included", 0) for block in blocks if block["arm"] == arm]
+                for arm in ("control", "treatment")
+            },
             "truth": TRUTH_MS,
             "replaced": fleet.replaced,
             "vanished": sum(block.get("vanished", 0) for block in blocks),

@@ -1,7 +1,7 @@
 """A larger pool in a real Go or Java service, of which four processes share one relay.
 
-The relay is killed and started again midway, and then each process is replaced. The truth is what the
-service's callers measure.
+The relay is killed and started again midway, and then each process is replaced. The truth is the time
+that each answer states, by the service's own stopwatch. A caller's would add its waits for a busy machine.
 """
 
 import argparse
@@ -79,10 +79,11 @@ def call_service(
         with subprocess.Popen(program, stdout=subprocess.PIPE, text=True) as service:
             try:
                 connection = HTTPConnection(service.stdout.readline().strip())
-                while (began_s := time.time()) < until_s:
+                while time.time() < until_s:
                     connection.request("GET", "/search")
-                    connection.getresponse().read()
-                    searches.append((time.time(), 1000 * (time.time() - began_s)))
+                    (answer := connection.getresponse()).read()
+                    took_ms = float(answer.headers["Server-Timing"].partition("dur=")[2])
+                    searches.append((time.time(), took_ms))
                     due_s += random.expovariate(SEARCHES_PER_S)
                     time.sleep(max(0, due_s - time.time()))
             finally:
@@ -122,7 +123,9 @@ def run(language: str, folder: Path, stack: ExitStack) -> tuple[dict, str]:
         if time.monotonic() > deadline_s:
             sys.exit(switchback("blocks", "pool"))
         time.sleep(1)
-    seen, arms = {"control": [], "treatment": []}, {block["block"]: block["arm"] for block in blocks}
+    # Without a relay, the service runs control in any block.
+    relayed = [each for each in blocks if each["excluded"].get("no_stamp", 0) <= each["counts"]["included"]]
+    seen, arms = {"control": [], "treatment": []}, {block["block"]: block["arm"] for block in relayed}
     for ended_s, took_ms in searches:
         block, inside_s = divmod(ended_s - start_s, BLOCK_S)
         if block in arms and inside_s > max(0.5, took_ms / 1000):  # It also began in that block.
@@ -136,6 +139,7 @@ def run(language: str, folder: Path, stack: ExitStack) -> tuple[dict, str]:
         "served": sum(start_s <= ended_s < start_s + duration_s for ended_s, _ in searches),
         "counts": {kind: sum(block["counts"][kind] for block in blocks) for kind in blocks[0]["counts"]},
         "unstamped": [block["excluded"].get("no_stamp", 0) for block in blocks],
+        "unrelayed": [block["block"] for block in blocks if block not in relayed],
         "missing": [gap for block in blocks for gap in block["missing"]],
         "deaths": sum(block["deaths"]["count"] for block in blocks),
         "audit_ok": json.loads(switchback("audit", "pool", "--json"))["ok"],
@@ -156,7 +160,7 @@ def main() -> None:
     print(
         f"The callers made {report['served']} searches, and the seals hold {sum(report['counts'].values())}."
     )
-    print(f"They saw a change of {report['truth']:+.1f} ms, and Switchback found {report['effect']:+.1f} ms.")
+    print(f"Answers changed by {report['truth']:+.1f} ms, and Switchback found {report['effect']:+.1f} ms.")
     sys.exit(0 if report["verdict"] == "better" else 1)
 
 

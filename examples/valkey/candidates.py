@@ -20,7 +20,7 @@ from pathlib import Path
 import numpy as np
 import redis
 from deployment import Processes, program, until
-from run import BIN, ROUTES_A_SEARCH, ZIPF
+from run import BIN, ZIPF
 from run import switchback as command
 
 import switchback
@@ -28,12 +28,13 @@ from switchback.deploy.ports import free_ports
 
 POLICIES = {"control": "allkeys-lru", "lfu": "allkeys-lfu", "random": "allkeys-random", "ttl": "volatile-ttl"}
 CLUSTERS = ["cache-01", "cache-02", "cache-03"]
-SEARCHES_PER_S, ROUTES, CACHE_BYTES = 60, 3000, 500_000
+SEARCHES_PER_S, ROUTES_A_SEARCH, ROUTES, CACHE_BYTES = 60, 120, 800, 500_000
+# A cache swings for a few of its keys' lifetimes after a flip, so the washout holds almost four.
 SEARCH = """
 local hits = 0
 for _, key in ipairs(KEYS) do
   if redis.call('GET', key) then hits = hits + 1
-  else redis.call('SET', key, string.rep('x', 1000), 'PX', 2000) end
+  else redis.call('SET', key, string.rep('x', 4000), 'PX', math.random(300, 600)) end
 end
 return hits
 """
@@ -42,7 +43,7 @@ name = "eviction"
 clusters = {clusters}
 start = "now"
 block = "4s"
-washout = "2s"
+washout = "2300ms"  # LRU's clock ticks each second. This compares like parts of it for carry-over.
 duration = "{duration}"
 seed = {seed}
 primary = "hit"

@@ -8,7 +8,7 @@ import shutil
 import subprocess
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 from statistics import median_low
 
@@ -89,6 +89,8 @@ class Deployment:
     def __init__(self, processes: Processes, name: str, policy: str, fare_lasts_s: int) -> None:
         self.servers = [Server(processes, policy) for _ in range(len(REGIONS) + 1)]
         self.targets_file = processes.folder / f"{name}-targets.json"
+        self.answers: dict[str, list[dict]] = defaultdict(list)
+        """By pod."""
         self._processes, self._fare_lasts_s = processes, fare_lasts_s
         self._pods: dict[str, subprocess.Popen] = {}
         self._serving: list[str] = []
@@ -113,7 +115,7 @@ class Deployment:
         pod = self._serving[self._turn % PODS]
         self._unanswered[pod] += 1
         async with session.get(f"http://{pod}/fares", params=query) as response:
-            await response.read()
+            self.answers[pod].append(json.loads(await response.read()))
         self._unanswered[pod] -= 1
 
     async def deploy(self, session: aiohttp.ClientSession) -> None:

@@ -38,6 +38,7 @@ async function search(region, routes) {
   await sleep(PRICING_MS * absent.length);
   hits.inc(keys.length - absent.length);
   misses.inc(absent.length);
+  return keys.length - absent.length;
 }
 
 const server = createServer(async (request, response) => {
@@ -48,9 +49,8 @@ const server = createServer(async (request, response) => {
   }
   const region = searchParams.get("region");
   const finish = duration.startTimer({ region });
-  await search(region, searchParams.get("routes").split(","));
-  finish();
-  response.end("ok\n");
+  const found = await search(region, searchParams.get("routes").split(","));
+  response.end(JSON.stringify({ hits: found, took_s: finish(), at_ms: performance.timeOrigin + performance.now() }));
 });
 server.keepAliveTimeout = 600_000;
 cache.once("ready", () => server.listen(0, "127.0.0.1", () => console.log(`127.0.0.1:${server.address().port}`)));

@@ -9,6 +9,7 @@ import argparse
 import asyncio
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -135,11 +136,12 @@ async def experiment(processes: Processes, size: Size, seed: int) -> dict[str, d
             for copy in copies:
                 copy.crash_a_primary()
         after = [await copy.totals(session) for copy in fixed]
+    (processes.folder / "answers.json").write_text(json.dumps(flipped.answers))
     await until(lambda: all(copy.has_failed_over() for copy in copies), "A replica did not take over")
     return {name: means(new - old) for name, new, old in zip(("lru", "lfu"), after, before, strict=True)}
 
 
-def run(folder: Path, size: Size, seed: int) -> tuple[dict, str]:
+def run(folder: Path, size: Size, seed: int, export: Path | None) -> tuple[dict, str]:
     os.environ.update(SWITCHBACK_CONFIG=str(folder / "install/client.toml"), SWITCHBACK_SPOOL=str(folder))
     with Processes(folder) as processes:
         processes.callback(switchback, "down", folder / "install")
@@ -171,6 +173,9 @@ def run(folder: Path, size: Size, seed: int) -> tuple[dict, str]:
             "missing": [gap for block in blocks for gap in block["missing"]],
             "audit_ok": json.loads(switchback("audit", "eviction", "--json"))["ok"],
         }
+        if export:
+            switchback("export", "eviction", export)
+            shutil.copy(folder / "answers.json", export)
         return report, switchback("results", "eviction")
 
 
@@ -178,11 +183,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--short", action="store_true", help="100 seconds with tiny caches, not 11 minutes")
     parser.add_argument("--seed", type=int, default=8271)
+    parser.add_argument("--export", type=Path, help="a folder for the rows, and the flipped copy's answers")
     parser.add_argument("--json", action="store_true", help="print only JSON")
     options = parser.parse_args()
     subprocess.run([program("valkey-server", "redis-server"), "--version"], stdout=sys.stderr, check=True)
     with tempfile.TemporaryDirectory(prefix="valkey-") as folder:
-        report, results = run(Path(folder), SHORT if options.short else FULL, options.seed)
+        report, results = run(Path(folder), SHORT if options.short else FULL, options.seed, options.export)
     if options.json:
         return print(json.dumps(report, indent=2))
     print(results)
@@ -192,6 +198,8 @@ def main() -> None:
         print(f"{metric}: always LRU {lru:.2f}, always LFU {lfu:.2f}. The truth is {lfu - lru:+.2f} {unit}.")
         print(f"    Switchback found {effect:+.2f}, from {low:+.2f} to {high:+.2f}.")
     print("They agree." if report["agrees"] else "They do NOT agree.")
+    if options.short:
+        print("Tiny caches differ from copy to copy by about half a point, which no interval covers.")
     sys.exit(0 if report["agrees"] else 1)
 
 

@@ -235,6 +235,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A client's death was dropped, or moved to a later block](neighbour-drops-a-client-s-death.md)
 - [Another experiment's effect gave verdicts](neighbour-made-verdicts.md)
 - [A neighbour's exit undid a machine's setting under included requests](neighbour-s-exit-undoes-a-machine-s-setting.md)
+- [Neighbours that fitted an incident convicted a harmless experiment](neighbours-fitted-an-incident.md)
 - [A new lowest bucket edge was taken for a fall](new-bucket-edge-taken-for-a-fall.md)
 - [`up --s3` stalled if the old keys were withdrawn seconds before](new-keys-just-after-withdrawal.md)
 - [New S3 keys never reached servers whose old ones were withdrawn](new-keys-never-reach-servers.md)
@@ -281,6 +282,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server's pause was made up twice](pause-is-made-up-twice.md)
 - [A paused or starved door kept a halt from its nodes](paused-door-delays-a-halt.md)
 - [A time keeper whose clock stood still set the whole fleet back](paused-keeper-sets-time-back.md)
+- [A paused owner declares a rollback, and every experiment ends](paused-owner-declares-a-rollback.md)
 - [A paused parent kept its idle children on treatment](paused-parent-keeps-its-children-on-treatment.md)
 - [A paused worker held up its own replacement](paused-worker-holds-up-its-replacement.md)
 - [An edit that was pending at a halt was applied after it](pending-edit-applied-after-halt.md)
@@ -452,6 +454,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [What a ratio's upper series counted in the washout was included in the kept window](washout-leaks-into-ratio.md)
 - [A takeover, a drained region and a negative level in the harm watch](watch-and-moved-traffic.md)
 - [A watch that keeps restarting lifted no suspension, and found no harm](watch-keeps-restarting.md)
+- [The harm watch's own calls swamped etcd, and sound runs were withheld](watch-swamps-etcd.md)
 - [A killed agent's watchdog fought the agent that stayed](watchdog-fights-the-next-agent.md)
 - [A watchdog's restore is taken for a rollback by hand, and the reverse](watchdog-restore-taken-for-a-rollback.md)
 - [A webhook that was down could miss the latest verdict](webhook-drops-the-latest-verdict.md)

@@ -6,7 +6,7 @@
 
 **Cause.** `recover` keeps the cluster's id, and nothing records the refusal, so the highest term wins.
 
-**Fix.** A member that starts on `recover`'s word writes a dated key. Launchers find it in each disk's database and log (`deploy/etcd/landmarks.py`).
+**Fix.** A member that starts on `recover`'s word writes a dated key. Launchers find it in each disk's database and log (`deploy/etcd/epoch_markers.py`).
 A log that is fresher than another, and lacks a key which that has applied, went on apart. It does not start, and the others treat it as damaged.
 
 Vacating the seats at once was not built. The disk that was left out does not know of that, so it would still start first, and the others would take their seats from its list.

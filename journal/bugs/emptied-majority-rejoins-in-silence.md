@@ -11,4 +11,4 @@ of the other two. A write that only the three had, such as a halt while their zo
 
 **Cost.** An install that loses most disks at once no longer heals without an operator.
 
-**Test.** `test_an_emptied_majority_waits_for_an_operator_s_word` and `test_members_that_have_yet_to_take_their_seats_are_no_emptied_majority`. The test of every order of starts now gives the operator's word where most disks are empty.
+**Test.** `test_an_emptied_majority_waits_for_an_operator_s_word` and `test_members_that_have_yet_to_take_their_etcd_members_are_no_emptied_majority`. The test of every order of starts now gives the operator's word where most disks are empty.

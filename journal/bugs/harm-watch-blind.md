@@ -25,4 +25,4 @@ node. Looking at held batches alone goes blind when the node's 32 KiB of credit 
 **Cost.** A cluster that cannot be seen runs control, and that time is excluded as `expired`. That includes an outage of S3 of over
 45 s, through which nodes used to follow the schedule.
 
-**Tests.** `tests/halting/test_sight.py`.
+**Tests.** `tests/halting/test_watch_health.py`.

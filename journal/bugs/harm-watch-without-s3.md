@@ -11,4 +11,4 @@ and learned the harm as usual.
 **Fix.** A server whose probe of the bucket fails is junior to any other. If a watch still fails to read or to store for 30 s, for
 whatever reason, it tells the owners, which withhold that experiment's treatment and say so in `status`.
 
-**Tests.** `test_a_watch_that_cannot_read_says_so_to_the_owners` and the case `not-judged`, in `tests/halting/test_sight.py`.
+**Tests.** `test_a_watch_that_cannot_read_says_so_to_the_owners` and the case `not-judged`, in `tests/halting/test_watch_health.py`.

@@ -22,4 +22,4 @@ elsewhere. Those nodes see the same bytes as ones in a cut-off zone, which are p
 if its owner is lost in the outage, or if it has had to call again, since a grant follows a commit.
 
 **Tests.** `tests/halting/test_harm_in_an_outage.py`, whose `test_harm_is_withdrawn_without_a_quorum` is expected to fail, and the two tests
-without a quorum in `tests/halting/test_sight.py`.
+without a quorum in `tests/halting/test_watch_health.py`.

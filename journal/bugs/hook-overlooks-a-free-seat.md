@@ -18,4 +18,4 @@ The hook holds a server that runs one of fewer than three members. One that runs
 
 ## Test
 
-`test_while_a_seat_is_free_the_hook_holds_the_voters_and_no_other` in `tests/deploy/test_faults.py`.
+`test_while_an_etcd_member_is_free_the_hook_holds_the_voters_and_no_other` in `tests/deploy/test_faults.py`.

@@ -19,3 +19,10 @@ The lowest bucket has no floor, since a histogram may observe negative values, u
 
 **Cost,** with that of reading every `up`. A page of 500 histograms, 500 counters and 10,000 other lines took 55.9, 62.9 and 54.1 ms of CPU to parse and meter before, and
 63.3, 57.5 and 58.0 ms after, in alternate runs on a busy machine.
+
+**A torn reading was then taken for one.** On a busy machine the Kubernetes example was withheld five times in five, with 1 to 9% of its latencies said to be of a renamed series.
+Python's client reads its 360 buckets one by one, and then its sum, so a value that comes meanwhile is in this reading's sum and the next one's buckets. In a logged run,
+34 of 601 readings were off in that way. Three had ten values or more and were over a tenth off, and a p99 bears the loss of 0.25%.
+Now a series' sum may run up to ten values ahead while its source is not off in all, and only that lead excuses a shortfall. So a frozen sum is still refused at once, and one that
+turns too high is believed for ten values' worth. In three more runs, 127 of 1,819 readings were torn, and none was invalid.
+Holding a torn increase back for one reading was rejected, since its rows would part from those of the request's other metrics. A sum that runs behind, in readings of ten or more, is still invalid.

@@ -13,5 +13,5 @@ steady part of 5.5 times ran on under the raised bar. Harm that runs is worse th
 
 **What is left.** Each spell is withdrawn, but none is proof. Counting them all the same would halt the harmless neighbour of a harmful experiment.
 
-**Tests.** `test_lesser_spells_without_treatment_do_not_keep_a_far_greater_harm_from_its_halt` and `test_harm_is_halted_though_something_else_keeps_breaking_its_limit` are expected to fail.
+**Tests.** `test_lesser_episodes_without_treatment_do_not_keep_a_far_greater_harm_from_its_halt` and `test_harm_is_halted_though_something_else_keeps_breaking_its_limit` are expected to fail.
 `test_spiky_incidents_on_control_hide_no_steady_harm` and `test_harm_that_begins_with_a_spike_is_not_taken_for_the_incidents_before_it` guard against the rule's return.

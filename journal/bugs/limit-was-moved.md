@@ -8,4 +8,4 @@
 
 **Fix.** The bar is the number that the user wrote, and the default rule runs beside it. While both are broken, the limit judges, so that evidence adds up under one rule.
 
-**Test.** `test_a_limit_near_the_usual_level_means_its_number` and `test_no_limit_stray_value_or_restart_turns_a_suspension_into_none`, in `tests/halting/test_blind_spots.py`.
+**Test.** `test_a_limit_near_the_usual_level_means_its_number` and `test_no_limit_outlier_value_or_restart_turns_a_suspension_into_none`, in `tests/halting/test_blind_spots.py`.

@@ -17,4 +17,4 @@ same size gave 3.6%, and those checks' levels add up to 3%.
 
 ## Tests
 
-`test_a_cluster_that_is_left_alone_seldom_seems_to_have_carry_over` in `tests/analysis/test_launch.py`.
+`test_a_cluster_that_is_left_alone_seldom_seems_to_have_carry_over` in `tests/analysis/test_long_run_effect.py`.

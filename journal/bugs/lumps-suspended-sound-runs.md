@@ -39,4 +39,4 @@ swings between looks and limits near the usual level, which squares do not measu
 
 **What is left.** A good thing whose first two looks are empty sends the numbers of a total failure, which a limit must stop in 20 s. It is suspended, and resumes. That no longer takes the shortcut to a halt.
 
-**Tests.** Those on lumps, batches and timeouts in `tests/halting/test_blind_spots.py`. `test_lumps_break_no_limit_in_a_run_that_begins_on_treatment` is expected to fail.
+**Tests.** Those on lumps, batches and timeouts in `tests/halting/test_blind_spots.py`. `test_bursts_break_no_limit_in_a_run_that_begins_on_treatment` is expected to fail.

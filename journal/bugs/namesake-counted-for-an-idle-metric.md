@@ -18,4 +18,4 @@ it is named once the source has shown both: in one export, on one connection, or
 
 **Cost.** A rename in two deploys, of deltas and under a lasting id, is named until the agent starts again.
 
-**Test.** `test_a_namesake_is_not_counted_in_an_export_that_lacks_the_metric`.
+**Test.** `test_a_name_clash_is_not_counted_in_an_export_that_lacks_the_metric`.

@@ -10,4 +10,4 @@ traffic.
 **Fix.** It runs only while all are, and none has left. A node's credit is judged with the batches in the stuck commit too, which a first try missed. A node that has called again, and so can send nothing, counts as unheard, so its shard is withheld after
 45 s.
 
-**Test.** `test_without_a_quorum_traffic_is_judged_only_while_every_node_is_heard`, in `tests/halting/test_sight.py`.
+**Test.** `test_without_a_quorum_traffic_is_judged_only_while_every_node_is_heard`, in `tests/halting/test_watch_health.py`.

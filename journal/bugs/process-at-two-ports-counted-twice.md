@@ -8,4 +8,4 @@
 
 **Fix.** All targets with one start time are compared. Where the counts agree and there is no CPU time, one is counted and the other is named `uncertain`.
 
-**Test.** `tests/agent/series/test_census.py`.
+**Test.** `tests/agent/series/test_duplicate_probe.py`.

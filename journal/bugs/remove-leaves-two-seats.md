@@ -18,4 +18,4 @@ A server that is down gets no seat, a repeated `remove` dealt none, and `wait` m
 
 ## Test
 
-`test_a_seat_that_a_removal_left_free_fails_wait_and_is_dealt_by_a_repeat` in `tests/deploy/test_faults.py`.
+`test_an_etcd_member_that_a_removal_left_free_fails_wait_and_is_dealt_by_a_repeat` in `tests/deploy/test_faults.py`.

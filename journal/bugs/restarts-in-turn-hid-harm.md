@@ -12,4 +12,4 @@ It still returned for up to 3 s at each change of owner, who granted before the 
 
 **What lost.** Storing the blindness as a suspension, which every owner reads anyway. A watch of 0.6.0 lifts a suspension that it does not know, and a run that ended in one would say that treatment may be harmful.
 
-**Test.** `test_each_watch_leaves_its_count_of_restarts_to_the_next` and `test_a_new_owner_withholds_treatment_on_the_watchs_own_count_of_restarts`, in `tests/halting/test_sight.py`. So is `test_a_restarted_owner_serves_no_treatment_while_the_watch_keeps_starting_afresh`.
+**Test.** `test_each_watch_leaves_its_count_of_restarts_to_the_next` and `test_a_new_owner_withholds_treatment_on_the_watchs_own_count_of_restarts`, in `tests/halting/test_watch_health.py`. So is `test_a_restarted_owner_serves_no_treatment_while_the_watch_keeps_starting_afresh`.

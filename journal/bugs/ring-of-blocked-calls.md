@@ -15,4 +15,4 @@ Nor was a proxy, which would put Python in every commit.
 **What is left.** That call needs Linux 5.6, and a container's seccomp profile may forbid it. The launcher then logs so, and both faults remain. Docker's default profile allows it with `SYS_PTRACE`, which the chart adds under `servers.allowPtrace`.
 That is off by default, since Pod Security's baseline refuses such a pod. It has not been run under a real container runtime. To inject the call with `ptrace` needs no capability, but code for each processor, and was not built. A ring that drops every packet is another matter, since no two servers can then talk at all.
 
-**Test.** `test_etcd_takes_writes_though_each_server_cannot_call_the_next`. `test_etcd_outlasts_a_ring_in_a_container` and `test_etcd_commits_while_a_seat_is_vacated_in_a_container` are expected to fail.
+**Test.** `test_etcd_takes_writes_though_each_server_cannot_call_the_next`. `test_etcd_outlasts_a_ring_in_a_container` and `test_etcd_commits_while_an_etcd_member_is_vacated_in_a_container` are expected to fail.

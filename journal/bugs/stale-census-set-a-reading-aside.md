@@ -9,4 +9,4 @@ was thus still taken for the other's second name. That reading was set aside, an
 
 **Fix.** A census settles only the targets that were waiting as it began. The others have the next.
 
-**Test.** `test_a_worker_that_is_read_during_another_s_census_has_its_own`.
+**Test.** `test_a_worker_that_is_read_during_another_s_duplicate_probe_has_its_own`.

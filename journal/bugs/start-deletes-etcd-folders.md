@@ -18,4 +18,4 @@ It names them: `etcd` and `etcd.old`.
 
 ## Test
 
-`test_a_server_with_no_seat_gives_up_any_that_is_made_for_it_and_deletes_only_its_own_folders` in `tests/deploy/test_faults.py`.
+`test_a_server_with_no_etcd_member_gives_up_any_that_is_made_for_it_and_deletes_only_its_own_folders` in `tests/deploy/test_faults.py`.

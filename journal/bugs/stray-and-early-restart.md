@@ -2,7 +2,7 @@
 
 **Found by** a model fixer of the harm watch.
 
-**How it showed.** `test_no_limit_stray_value_or_restart_turns_a_suspension_into_none` failed on 4 of 3,000 fresh seeds: 5001139, 5001277, 5001740 and 5002979.
+**How it showed.** `test_no_limit_outlier_value_or_restart_turns_a_suspension_into_none` failed on 4 of 3,000 fresh seeds: 5001139, 5001277, 5001740 and 5002979.
 
 **Cause.** In each, the stray was in a watch's first look. In three, that was control's first, with nothing usual yet. It was learned whole, and the sound looks after it were
 clipped towards it, so three times the latency ran on. Two of those need no restart. In the fourth, the look was the first after a restart. A good thing has the benefit of its very first lump, and the
@@ -23,4 +23,4 @@ In the long runs, each request has 0.3, and one in 1,500 has 1,500 more. The sho
 
 **What is left.** A cost that has both a steady part and rare large lumps is often suspended once in its first minutes, as it was before: with a lump in every 1,500, in 14 of 100 runs, and in 47 after a restart (before, 13 and 40). It resumes.
 
-**Tests.** Those four seeds, `test_a_stray_value_in_the_first_look_at_control_does_not_become_usual` and the one after it, in `tests/halting/test_blind_spots.py`.
+**Tests.** Those four seeds, `test_an_outlier_value_in_the_first_look_at_control_does_not_become_usual` and the one after it, in `tests/halting/test_blind_spots.py`.

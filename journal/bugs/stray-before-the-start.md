@@ -14,5 +14,5 @@ can tell a stray from a gain. So it gets the [two minutes](nothing-usual-in-the-
 **What is left.** A stray that puts the minute's mean within a factor of two of the harm gives the totals of a service that was always that slow. Only squares in the
 stored minutes could tell them apart, which would change the log's format.
 
-**Tests.** `test_harm_in_the_first_block_is_suspended_though_the_only_minute_before_has_a_stray` and the three after it, in `tests/halting/test_cannot_judge.py`.
+**Tests.** `test_harm_in_the_first_block_is_suspended_though_the_only_minute_before_has_an_outlier` and the three after it, in `tests/halting/test_cannot_judge.py`.
 The first of those three is expected to fail.

@@ -65,7 +65,7 @@ def drift_us(elapsed_us: int, ppm: int = DRIFT_PPM) -> int:
     return abs(elapsed_us) * ppm // 1_000_000 + 1
 
 
-class Fix(NamedTuple):
+class TimeBounds(NamedTuple):
     """Fleet time lay within `then` when the monotonic clock read `monotonic_us`."""
 
     monotonic_us: int
@@ -87,13 +87,14 @@ class Fix(NamedTuple):
         return Interval(self.then.low_us + elapsed_us - slack_us, self.then.high_us + elapsed_us + slack_us)
 
 
-def observe(fix: Fix | None, sent_us: int, answer: Interval, received_us: int) -> Fix:
-    """Add one round trip, timed on the monotonic clock. If it contradicts `fix`, fleet time has stepped."""
+def observe(time_bounds: TimeBounds | None, sent_us: int, answer: Interval, received_us: int) -> TimeBounds:
+    """Add one round trip, timed on the monotonic clock. If it contradicts `time_bounds`, fleet time has
+    stepped."""
     trip_us = received_us - sent_us
     new = Interval(answer.low_us, answer.high_us + trip_us + drift_us(trip_us))
-    if fix is not None:
-        old = fix.at(received_us)
+    if time_bounds is not None:
+        old = time_bounds.at(received_us)
         both = Interval(max(old.low_us, new.low_us), min(old.high_us, new.high_us))
         if both.low_us <= both.high_us:
-            return Fix(received_us, both)
-    return Fix(received_us, new)
+            return TimeBounds(received_us, both)
+    return TimeBounds(received_us, new)

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from switchback import formats
 from switchback.errors import InputError
 
 CONFIG_VARIABLE = "SWITCHBACK_CONFIG"
@@ -21,7 +22,7 @@ failover waits for a thousand handshakes."""
 
 
 class ClientConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    format: int = 1
+    format: int = formats.CLIENT_CONFIG
     ingest: tuple[str, ...]
     """`host:port` of each server's port for nodes."""
     api: tuple[str, ...]

@@ -2,7 +2,10 @@
 
 A message costs a server as much as two thousand measurements, so a node speaks rarely: once an interval,
 at a phase of its own. It does nothing special at a block's end, so the fleet's rate of messages is flat.
-Short blocks get a shorter interval instead. The time that a seal may take is spent in three parts:
+Short blocks get a shorter interval instead. A commit costs as much as fifty messages, so an owner with time
+to spare asks its nodes to take their turns together, just before every other tick.
+
+The time that a seal may take is spent in three parts:
 
     block ends | every node reports | newborn nodes register | the seal is committed
                  report_window_us     NEWBORN_WAIT_US          SEAL_COMMIT_US
@@ -18,6 +21,10 @@ SLOT_US = 100_000
 """Nodes speak only at multiples of this. A server that wakes once for many messages spends less on each."""
 COMMIT_TICK_US = SECOND_US
 """The longest that a batch which can wait does wait, before its commit begins."""
+GATHER_US = 2 * COMMIT_TICK_US
+"""Between the commits that gathered nodes need. Each look of the harm watch must have one."""
+_GATHERED_LEAD_US, _GATHERED_SLOTS = 5 * SLOT_US, 2
+"""Those nodes speak so long before the commit, which is between a door's two rounds."""
 NEWBORN_WAIT_US = 3 * SECOND_US
 """Once the network heals, a node must have said hello within this time: sealing waits no longer for it."""
 SEAL_COMMIT_US = SECOND_US
@@ -57,12 +64,17 @@ def batch_interval_us(longest_us: int, blocks_us: Iterable[int]) -> int:
     return min([longest_us, *map(report_window_us, blocks_us)])
 
 
-def next_turn_us(last_us: int, phase: float, interval_us: int) -> int:
+def next_turn_us(last_us: int, phase: float, interval_us: int, gather_us: int = 0) -> int:
     """The first fleet time after `last_us` at which to cut a batch.
 
     `phase` is a node's own random number in [0, 1), which spreads a fleet evenly over the interval.
+    If that is a multiple of `gather_us`, the fleet is spread over the times just before those multiples.
     """
-    return last_us + 1 + (_floored(int(phase * interval_us)) - last_us - 1) % interval_us
+    turn_us = _floored(int(phase * interval_us))
+    if gather_us and interval_us % gather_us == 0:
+        slot = int(phase * BATCH_INTERVAL_US) // SLOT_US % _GATHERED_SLOTS  # The same at any interval.
+        turn_us += gather_us - turn_us % gather_us - _GATHERED_LEAD_US + slot * SLOT_US
+    return last_us + 1 + (turn_us - last_us - 1) % interval_us
 
 
 def _floored(span_us: int) -> int:

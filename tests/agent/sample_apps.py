@@ -16,6 +16,11 @@ from switchback.agent.middleware import AsgiMiddleware, WsgiMiddleware, current
 PAUSE_S = 0.3
 
 
+def as_called_by(module):
+    exec("async def call(app, *arguments): await app(*arguments)", names := {"__name__": module})
+    return names["call"]
+
+
 class ListeningNode:
     cluster = "a"
     signing_keys = caller_keys = ()

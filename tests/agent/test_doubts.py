@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from switchback.api.scans import Chunk
 from switchback.errors import UnavailableError
 from switchback.ledger.records import Join, Leave, Open, Sealed, Step, Withdraw
-from switchback.ledger.seal import Doubt
+from switchback.ledger.seal import UnconfirmedSpan
 from switchback.ledger.targets import MAX_TARGETS, OTHERS, Targets
 from switchback.log.chain import LogWriter
 from switchback.log.policy import Policy, RetentionPeriod
@@ -29,7 +29,7 @@ from switchback.server.scans.export import export
 from switchback.wire.batch import decode_batch
 from switchback.wire.stamp import Arm
 from switchback.wire.vouch import CacheReport, CacheState, Vouch
-from tests.reports.logs import BLOCK_S, T0, MemoryStore, Owner, S, history
+from tests.reports.logs import BLOCK_S, T0, MemoryStore, Owner, S, new_record
 from verification.simulation.loop import simulated
 
 
@@ -99,7 +99,7 @@ class RefoldingOwner(Owner):
 @pytest.fixture
 async def new_owner(tmp_path):
     meta = SqliteMeta(tmp_path / "meta.sqlite")
-    yield lambda cluster="a": RefoldingOwner(meta, MemoryStore(), cluster, history()).begin()
+    yield lambda cluster="a": RefoldingOwner(meta, MemoryStore(), cluster, new_record()).begin()
     await meta.close()
 
 
@@ -128,7 +128,7 @@ async def test_a_silent_agent_leaves_the_rest_of_the_block_in_doubt(new_owner):
     await owner.tick(20, *owner.apps(0))
     await owner.settle(20)
     (seal,) = owner.seals
-    assert seal.doubts == (Doubt("valkey", at(12), at(20)),) and withdrawn(seal) == 16
+    assert seal.doubts == (UnconfirmedSpan("valkey", at(12), at(20)),) and withdrawn(seal) == 16
     assert [gap.stream for gap in seal.missing] == ["g"]
 
 
@@ -166,7 +166,10 @@ async def test_a_cache_learned_of_only_afterwards(new_owner):
     await owner.tick(20, *owner.apps(0), checkpoint=True)
     await owner.tick(22, agent("g", 15), owner.report("g", 22, (16, 20), serving_since_us=at(8)))
     await owner.settle(22)
-    assert owner.seals[0].doubts == (Doubt("valkey", at(8), at(16)),) and withdrawn(owner.seals[0]) == 16
+    assert (
+        owner.seals[0].doubts == (UnconfirmedSpan("valkey", at(8), at(16)),)
+        and withdrawn(owner.seals[0]) == 16
+    )
 
 
 async def test_the_other_arm_and_another_cache_vouch_for_nothing(new_owner):
@@ -191,12 +194,12 @@ async def test_a_span_in_which_the_cache_served_nothing_needs_no_vouch(new_owner
     report = owner.report("g", 20, (0, 5), idle=((at(4), at(9)), (at(12), at(30))))
     await owner.tick(20, agent("g"), *owner.apps(0), report)
     await owner.settle(20)
-    assert owner.seals[0].doubts == (Doubt("valkey", at(9), at(12)),)
+    assert owner.seals[0].doubts == (UnconfirmedSpan("valkey", at(9), at(12)),)
     assert await problems(owner) == []
 
 
 def test_retired_caches_are_forgotten_once_no_open_block_needs_them():
-    caches, schedule = Targets(), Schedule(history())
+    caches, schedule = Targets(), Schedule(new_record())
     for second in range(100):
         plans, name = schedule.plans("a", second // BLOCK_S, at(second)), f"cache-{second}"
         caches.enrol(name, at(second - 1))
@@ -207,11 +210,11 @@ def test_retired_caches_are_forgotten_once_no_open_block_needs_them():
 
 
 def test_caches_that_vanish_take_bounded_room_and_stay_in_doubt():
-    caches, (plan,) = Targets(), Schedule(history()).plans("a", 0, at(0))
+    caches, (plan,) = Targets(), Schedule(new_record()).plans("a", 0, at(0))
     for number in range(MAX_TARGETS + 100):
         caches.enrol(f"cache-{number}", at(number))
     assert len(caches.known) == MAX_TARGETS
-    assert caches.doubts(plan) == (Doubt(OTHERS, at(0), at(20)),)
+    assert caches.doubts(plan) == (UnconfirmedSpan(OTHERS, at(0), at(20)),)
 
 
 def test_an_older_report_does_not_replace_what_a_cache_is_owed():

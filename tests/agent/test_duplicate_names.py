@@ -7,9 +7,9 @@ from switchback.ledger.targets import Targets
 from switchback.schedule.grants import Schedule
 from switchback.wire.vouch import CacheReport, CacheState, Vouch
 from tests.agent.test_doubts import new_owner as new_owner
-from tests.reports.logs import BLOCK_S, T0, S, history
+from tests.reports.logs import BLOCK_S, T0, S, new_record
 
-PLANS = Schedule(history()).plans("a", 0, T0 + 100 * S)
+PLANS = Schedule(new_record()).plans("a", 0, T0 + 100 * S)
 VERSION = (("e", 1),)
 
 

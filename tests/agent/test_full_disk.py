@@ -13,7 +13,7 @@ from switchback.agent.apps.measurements import Sorted
 from switchback.agent.apps.receipts import Receipts
 from switchback.agent.shipper import Shipper
 from switchback.agent.stream import open_stream
-from switchback.clock import Fix, Interval, SystemClock
+from switchback.clock import Interval, SystemClock, TimeBounds
 from switchback.errors import UnavailableError
 from switchback.node.link.config import LinkConfig
 from switchback.node.spool.backlog import Backlog
@@ -60,7 +60,7 @@ class Life:
         config = LinkConfig("c", "token", ["nowhere:1"], None, clock, Random(1))
         self.stream = open_stream(config, self.disk, f"{number:032}", "agent", "app")
         self.stream.describe = NodeReport
-        self.stream.on_fix(Fix(clock.monotonic_us(), Interval(NOW, NOW)))
+        self.stream.on_time_bounds(TimeBounds(clock.monotonic_us(), Interval(NOW, NOW)))
         self.shipper = Shipper(self.stream, path, None, receipts)
 
     async def _post(self, name):

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.agent.apps.measurements import to_rows
-from switchback.ledger.seal import Doubt
+from switchback.ledger.seal import UnconfirmedSpan
 from switchback.server.scans.export import export
 from switchback.wire.batch import LongRequests, decode_batch
 from switchback.wire.stamp import Status
@@ -47,7 +47,7 @@ async def seal_with(owner, *records, vouched=((1, 20),)):
 async def test_all_that_ends_before_a_request_from_the_flip_is_excluded_with_it(new_owner):
     owner = await new_owner()
     seal = await seal_with(owner, served(owner, (0.5, 8)))
-    assert seal.doubts == (Doubt("valkey", at(0), at(8) + 1),)
+    assert seal.doubts == (UnconfirmedSpan("valkey", at(0), at(8) + 1),)
     assert withdrawn(seal) == 2 * 8 + 1 and seal.counts["included"] == 2 * 11
     raw = table([event async for event in export(owner.store, owner.scan("export"))], "raw")
     assert Counter(row["reason"] for row in raw) == {"cache_unconfirmed": 17, None: 24}
@@ -56,31 +56,33 @@ async def test_all_that_ends_before_a_request_from_the_flip_is_excluded_with_it(
 async def test_a_long_job_with_none_of_the_experiments_metrics_lengthens_no_doubt(new_owner):
     owner = await new_owner()
     seal = await seal_with(owner, served(owner, (0.5, 18), metric="job_s"))
-    assert seal.doubts == (Doubt("valkey", at(0), at(1)),)
+    assert seal.doubts == (UnconfirmedSpan("valkey", at(0), at(1)),)
 
 
 async def test_a_request_that_began_before_a_doubt_and_outlasted_it_is_excluded(new_owner):
     owner = await new_owner()
     seal = await seal_with(owner, served(owner, (6, 14)), vouched=[(0, 9), (10, 20)])
-    assert seal.doubts == (Doubt("valkey", at(9), at(14) + 1),)
+    assert seal.doubts == (UnconfirmedSpan("valkey", at(9), at(14) + 1),)
 
 
 async def test_a_batch_that_was_cut_without_fleet_time_is_placed_by_its_shift(new_owner):
     owner = await new_owner()
     seal = await seal_with(owner, served(owner, (30.5, 38), shift_us=-30 * S))
-    assert seal.doubts == (Doubt("valkey", at(0), at(8) + 1),)
+    assert seal.doubts == (UnconfirmedSpan("valkey", at(0), at(8) + 1),)
 
 
 async def test_slow_requests_that_fit_in_the_washout_cost_no_included_measurement(new_owner):
     owner = await new_owner()
     seal = await seal_with(owner, served(owner, *((n / 10, n / 10 + 3) for n in range(160))))
-    assert seal.doubts == (Doubt("valkey", at(0), at(4)),) and seal.counts["included"] == 2 * 14 + 140
+    assert (
+        seal.doubts == (UnconfirmedSpan("valkey", at(0), at(4)),) and seal.counts["included"] == 2 * 14 + 140
+    )
 
 
 async def test_a_very_long_request_that_began_after_the_flip_counts(new_owner):
     owner = await new_owner()
     seal = await seal_with(owner, served(owner, (0.2, 0.7)), served(owner, (1.01, 18)))
-    assert seal.doubts == (Doubt("valkey", at(0), at(1)),) and seal.counts["included"] == 2 * 14 + 1
+    assert seal.doubts == (UnconfirmedSpan("valkey", at(0), at(1)),) and seal.counts["included"] == 2 * 14 + 1
 
 
 async def test_a_request_that_is_excluded_anyway_lengthens_nothing(new_owner):
@@ -92,7 +94,7 @@ async def test_a_request_that_is_excluded_anyway_lengthens_nothing(new_owner):
         served(owner, (0.5, 18), clock_in_doubt=True),
         served(owner, (0.5, 21)),
     )
-    assert seal.doubts == (Doubt("valkey", at(0), at(1)),)
+    assert seal.doubts == (UnconfirmedSpan("valkey", at(0), at(1)),)
 
 
 @pytest.mark.parametrize("seed", range(20))

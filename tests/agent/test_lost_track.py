@@ -27,9 +27,9 @@ from switchback.clock import Interval, SystemClock
 from switchback.ledger.targets import Targets
 from switchback.node.stamper import GrantState
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.versions import History
-from switchback.server.results.exposure import exposures
-from switchback.server.results.reach import Owing, Reach, _owed
+from switchback.schedule.versions import ExperimentRecord
+from switchback.server.halting.halt_status import HaltStatus, UnconfirmedTarget, _owed
+from switchback.server.halting.unconfirmed import exposures
 from switchback.wire.stamp import Arm
 from switchback.wire.vouch import CacheState
 from tests.agent.rig import LFU, LRU
@@ -46,7 +46,7 @@ def successor(target=None, pending=ON_TREATMENT):
     watch = Mock(duty=Duty(pending, True))
     watch.orders.spec = Mock(timeout_s=1, converges_us=0)
     stream = Mock(ready=False, question=None, news=asyncio.Event(), grant_state=GrantState((), 0, None))
-    stream.configure_mock(first_state=None, now=lambda: None, link=Mock(grant=None))
+    stream.configure_mock(first_state=None, now=lambda: None, grant=None)
     membership, folder = Mock(claim=lambda _, pending: pending, twin=None), Mock(owed_age_us=lambda: 60 * S)
     return Driver(target, Observer(["pool"], S, None), stream, folder, watch, membership, S, SystemClock())
 
@@ -215,7 +215,7 @@ def test_the_restore_of_the_last_agent_s_watchdog_is_no_rollback_by_hand(monkeyp
     driver._watch.orders.spec.converges_us, driver._membership.left = 60 * S, False
     last = CacheState(0, pending_restore=ON_TREATMENT.encode(), agent=1)
     driver._stream.configure_mock(ready=True, first_state=last, now=lambda: Interval(0, 0))
-    driver._stream.grant_state = Mock(experiments=[SimpleNamespace(name="pool")])
+    driver._stream.grant_state = Mock(experiments=[SimpleNamespace(name="pool", runs=())])
     driver._inherit(None)
 
     def apply(value):
@@ -246,7 +246,9 @@ def test_a_halt_is_not_blamed_for_a_change_that_its_successor_is_making(monkeypa
     world.run(40 if has_served else 10, CONTROL)
     world.run(10, TREATMENT)
     stored = _owed(world.state.pending.encode().replace(b'"pool"', b'"policy"'))
-    converging = Owing("pool", list(stored.control), True, world.said.troubles[0][0], True, stored.served)
-    first = replace(History.begin(experiment()), horizon=4, halted_us=T0 + S)
-    reach = Reach("a", [converging], [], 0, [])
+    converging = UnconfirmedTarget(
+        "pool", list(stored.control), True, world.said.troubles[0][0], True, stored.served
+    )
+    first = replace(ExperimentRecord.begin(experiment()), horizon=4, halted_us=T0 + S)
+    reach = HaltStatus("a", [converging], [], 0, [])
     assert bool(list(exposures(first, [experiment(name="second")], [reach], (), T0 + 3600 * S))) != has_served

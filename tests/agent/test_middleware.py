@@ -5,10 +5,10 @@ import contextlib
 import io
 import math
 import os
+import re
 from enum import Enum
 from itertools import islice
 from types import SimpleNamespace
-from urllib.parse import quote_plus
 from wsgiref.util import FileWrapper
 
 import httpx
@@ -25,9 +25,9 @@ from starlette.responses import PlainTextResponse, StreamingResponse
 from starlette.routing import Route
 
 from switchback.agent.middleware import AsgiMiddleware, WsgiMiddleware, current
-from switchback.node.integrations.baggage import FRESH_US, MAX_BYTES, MAX_MEMBERS, StampCarrier
+from switchback.node.integrations.baggage import MAX_BYTES, MAX_MEMBERS
 from switchback.node.integrations.visit import open_visit
-from tests.agent.sample_apps import ListeningNode
+from tests.agent.sample_apps import ListeningNode, as_called_by
 from verification.simulation.loop import simulated
 
 START = {"type": "http.response.start", "status": 200}
@@ -39,11 +39,6 @@ CHUNK = REQUEST | {"body": bytes(64 << 10), "more_body": True}
 @pytest.fixture
 def node():
     return ListeningNode()
-
-
-def as_called_by(module):
-    exec("async def call(app, *arguments): await app(*arguments)", names := {"__name__": module})
-    return names["call"]
 
 
 def ask(app, send=None, has_left=lambda: False, **scope):
@@ -490,18 +485,6 @@ def test_a_list_stays_a_list_and_ends_when_it_is_sent(node):
     assert len(node.rows) == 1
 
 
-def test_only_a_fresh_member_of_our_own_is_believed():
-    carrier = StampCarrier("eu:1", "secret")
-    member = carrier.member(b"\xff\xfe", 1000)
-    key, _, value = member.partition("=")
-    for header in (member, f"a=1, {key} = {value} ,b=2", f"{key}={quote_plus(value)}"):
-        assert carrier.token_in(header, 2000) == b"\xff\xfe"
-    assert carrier.token_in(member, 1001 + FRESH_US) is None
-    assert carrier.token_in(member.replace("__4", "__8"), 1000) is None
-    assert carrier.token_in(member.replace("signed=1000", "signed=1001"), 1000) is None
-    assert StampCarrier("eu:1", "another").token_in(member, 1000) is None
-
-
 def passed_on(node, incoming):
     return WsgiMiddleware(lambda *_: [current().baggage()], node)({"HTTP_BAGGAGE": incoming}, None)[0]
 
@@ -542,5 +525,5 @@ def test_our_member_travels_beside_those_of_opentelemetry(node):
         RequestsInstrumentor().uninstrument()
         propagate.set_global_textmap(before)
     for ours, *others in (sent[0].split(","), sent[2].split(",")):
-        assert ours.startswith("switchback.a=") and ";signed=" in ours and others == ["user=ann", "trip=7"]
+        assert re.fullmatch(r"switchback\.a=[\w-]{18}", ours) and others == ["user=ann", "trip=7"]
     assert sent[1] == "user=ann,switchback.a=old"

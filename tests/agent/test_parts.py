@@ -20,12 +20,12 @@ from switchback.agent.targets.target import Change, Reading, TargetError, Usage
 from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.results import results
 from switchback.errors import InputError
-from switchback.ledger.seal import CACHE_UNCONFIRMED, Doubt, Explained
+from switchback.ledger.seal import CACHE_UNCONFIRMED, Explained, UnconfirmedSpan
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import Choice, Decision
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.timing import CALLS_KEPT_US
 from switchback.wire.stamp import Arm, Stamp, Status
 from tests.analysis.worlds import experiment, seals
@@ -86,11 +86,11 @@ def test_an_operator_that_sends_several_calls_every_ten_seconds_leaves_enough_fo
         return replace(
             seal,
             excluded={CACHE_UNCONFIRMED: tuple(count // 9 for count in seal.confirmed)},
-            doubts=tuple(Doubt("c", at_us + from_us, at_us + to_us) for from_us, to_us in gaps),
+            doubts=tuple(UnconfirmedSpan("c", at_us + from_us, at_us + to_us) for from_us, to_us in gaps),
             causes=tuple(Explained("c", at_us + e.from_us, at_us + e.to_us, e.cause) for e in causes),
         )
 
-    found = results(Panel.of(map(doubted, seals(plan))), History.begin(plan))
+    found = results(Panel.of(map(doubted, seals(plan))), ExperimentRecord.begin(plan))
     assert found.verdict == verdict, found.reasons
     assert any("did not change the setting" in each for each in found.reasons) == (verdict == "better")
 

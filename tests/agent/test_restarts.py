@@ -7,7 +7,7 @@ import pytest
 from switchback.agent.targets.rules import Action, Returned
 from switchback.agent.targets.target import Reading
 from switchback.agent.targets.wants import _restart
-from switchback.schedule.assignment import NEWEST_LAYOUT, Design, arms
+from switchback.schedule.assignment import Design, arms
 from switchback.schedule.grants import _holds
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -16,8 +16,8 @@ from tests.agent.test_rules import CONTROL, FOREIGN, TREATMENT, S, World, want
 HOUR, BLOCKS = 3600 * S, 336
 
 
-def grant_of(cluster, coin, hold_us):
-    design = Design("e", 1, dict.fromkeys("abcdefgh", 1.0), HOUR, BLOCKS, coin, hold_us, layout=NEWEST_LAYOUT)
+def grant_of(cluster, coin, hold_us, layout):
+    design = Design("e", 1, dict.fromkeys("abcdefgh", 1.0), HOUR, BLOCKS, coin, hold_us, layout=layout)
     run = GrantedRun(
         1, 0, arms(design, cluster, 0, BLOCKS), ({}, {}), holds=_holds(design, cluster, range(BLOCKS))
     )
@@ -25,11 +25,18 @@ def grant_of(cluster, coin, hold_us):
 
 
 @pytest.mark.parametrize(
-    ("coin", "hold_us"), [("staged", None), ("mixed", None), ("matched", 12 * HOUR), ("fleet", 12 * HOUR)]
+    ("coin", "hold_us", "layout"),
+    [
+        ("staged", None, 2),
+        ("staged", None, 3),
+        ("mixed", None, 2),
+        ("matched", 12 * HOUR, 2),
+        ("fleet", 12 * HOUR, 2),
+    ],
 )
 @pytest.mark.parametrize("cluster", "ah")
-def test_each_arm_has_as_many_restarts_and_a_long_hold_has_one(cluster, coin, hold_us):
-    grant, blocks = grant_of(cluster, coin, hold_us), (Counter(), Counter())
+def test_each_arm_has_as_many_restarts_and_a_long_hold_has_one(cluster, coin, hold_us, layout):
+    grant, blocks = grant_of(cluster, coin, hold_us, layout), (Counter(), Counter())
     for block, arm in enumerate(grant.runs[0].arms):
         restart = _restart(grant, Stamp("e", 1, block, Arm(arm), Status.CONFIRMED), block * HOUR)
         blocks[arm][restart] += coin != "staged" or block > 1  # The ramp leaves most clusters on control.

@@ -63,12 +63,12 @@ class Driven:
 
     def __init__(self, pool, last, folder=PendingRestore(), is_shared=False):  # noqa: B008
         self.pool, self.grant = pool, SimpleNamespace(name_is_shared=is_shared, cache=last, experiments=())
-        run = SimpleNamespace(version=1, settings=ARMS, may_evict=False)
+        run = SimpleNamespace(version=1, settings=ARMS, may_evict=False, is_default=False)
         experiments = [SimpleNamespace(name="e", halted=False, start_us=0, runs=[run])]
         self.stream = stream = Mock(first_state=last, question=None, halted_here=False, news=asyncio.Event())
         stream.now = lambda: Interval(pool.now_us, pool.now_us)
-        stream.grant_state = Mock(experiments=experiments, fix=Mock(at=lambda us: Interval(us, us)))
-        stream.link.grant, watch = self.grant, Mock(duty=Duty(folder))
+        stream.grant_state = Mock(experiments=experiments, time_bounds=Mock(at=lambda us: Interval(us, us)))
+        stream.grant, watch = self.grant, Mock(duty=Duty(folder))
         watch.orders.spec = CommandSpec([], [], [], timeout_s=3, converges_us=60 * S)
         self.observer, state_dir = Observer(["pool"], 5 * S, None), Mock(owed_age_us=lambda: 0, owed_by=int)
         self.driver = Driver(pool, self.observer, stream, state_dir, watch, Membership(), S, pool)
@@ -132,7 +132,7 @@ async def test_a_change_that_no_process_is_there_to_serve_is_neither_vouched_for
     assert not await agent.run(200) and why in agent.observer.state.detail
     why = ""
     assert await agent.run(3)
-    assert len(pool.changes) == 2 and not agent.stream.spool.note_deaths.called
+    assert len(pool.changes) == 2 and not agent.stream.note_deaths.called
 
 
 def hear(agent, undone_us, is_shared=False):
@@ -172,9 +172,8 @@ async def test_a_leaving_agent_s_control_is_no_rollback_and_a_later_one_by_hand_
     assert pool.changes[-1][1] == CONTROL
 
 
-@pytest.mark.parametrize("undone_us", [0, None], ids=["it says", "of 0.6.0"])
-async def test_an_agent_that_replaces_another_writes_nothing_until_that_has_left(undone_us):
-    last = CacheState(0, pending_restore=ON_TREATMENT.encode(), agent=1, undone_us=undone_us)
+async def test_an_agent_that_replaces_another_writes_nothing_until_that_has_left():
+    last = CacheState(0, pending_restore=ON_TREATMENT.encode(), agent=1, undone_us=0)
     agent = Driven(pool := Pool(TREATMENT, takes_s=0), last, is_shared=True)
     agent.stream.has_committed.return_value = False
     await agent.run(20)
@@ -182,7 +181,7 @@ async def test_an_agent_that_replaces_another_writes_nothing_until_that_has_left
     agent.stream.has_committed.return_value = True
     pool.set(CONTROL)
     await agent.run(2)
-    hear(agent, pool.changes[-1][0] * (undone_us is not None))
+    hear(agent, pool.changes[-1][0])
     assert await agent.run(20)
 
 
@@ -267,7 +266,7 @@ async def test_that_word_leaves_the_new_agent_s_state_as_it_is(monkeypatch):
     stream.cut = lambda _rows, seen, at_us: targets.take("v", seen.report, [], at_us)
     monkeypatch.setattr(notice, "link_config_of", lambda *_: Mock(clock=Mock(monotonic_us=lambda: 5)))
     monkeypatch.setattr(notice, "open_stream", lambda *_: stream)
-    await notice.send_notice(Mock(), None, retire=False, undone_us=5)
+    await notice.send_notice(Mock(cluster="a"), None, retire=False, undone_us=5)
     assert targets.state_of("v") == CacheState(S, agent=1, undone_us=pytest.approx(9 * S, abs=9))
 
 

@@ -7,10 +7,10 @@ from scipy.special import ndtr
 from switchback.analysis.checks.biases import Biases
 from switchback.analysis.estimates.answer import Answer
 from switchback.analysis.estimates.intervals import Estimate, Look
-from switchback.analysis.estimates.launch import Launch
+from switchback.analysis.estimates.long_run_effect import LongRunEffect
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.verdicts.decision import analyze
-from tests.analysis.test_launch import adding, lagged, plan
+from tests.analysis.test_long_run_effect import adding, lagged, plan
 from tests.analysis.test_rule import DAYS, GAIN, hours_on, with_errors
 from tests.analysis.worlds import World, experiment
 
@@ -40,7 +40,7 @@ WAITS = {f"a wait of {hours}h": waiting(hours) for hours in (1, 3, 5, 6, 8, 9, 1
 @pytest.mark.parametrize("shape", SHAPES | WAITS)
 def test_some_answer_goes_as_far_as_any_way_to_settle(shape):
     """The move is far too small to be clear, so it goes straight through the weights that the noise chose."""
-    launch = Launch(measure := Measure(World().table(plan(4)), "latency_ms"))
+    launch = LongRunEffect(measure := Measure(World().table(plan(4)), "latency_ms"))
     move = 1e-4 * (SHAPES | WAITS)[shape](GAIN.schedule.arms[0] * 1.0)
     before, after = (launch.holds_of(launch.fleet.of(measure.values) + each)[0].now for each in (0, move))
     furthest = max(new.value - old.value for old, new in zip(before.answers, after.answers, strict=True))
@@ -112,7 +112,7 @@ def test_a_leak_that_a_restart_cuts_short_does_not_clear_a_guardrail():
 
 
 @pytest.mark.parametrize(("size", "hours"), [(20, 1), (0.3, 12), (-3, 12)])
-def test_a_brief_incident_or_a_harmless_spell_late_in_a_hold_leaves_a_gain_standing(size, hours):
+def test_a_brief_incident_or_a_harmless_episode_late_in_a_hold_leaves_a_gain_standing(size, hours):
     assert analyze(adding(GAIN, lambda arms, share: size * leaking(45, 45 + hours))).verdict == "better"
 
 

@@ -15,7 +15,7 @@ from switchback.errors import InputError
 from switchback.schedule.experiment import Metric
 from switchback.schedule.files import parse_experiment
 from switchback.schedule.plan import SLICES, label_key
-from switchback.schedule.versions import History, SetAside
+from switchback.schedule.versions import ExperimentRecord, SetAside
 from switchback.web.overview import findings
 from switchback.wording import labels
 from tests.analysis.worlds import HOUR_US, World, experiment, seals, summary
@@ -43,8 +43,8 @@ def labelled(plan=PLAN):
 SEALS = labelled()
 
 
-def by_value(history):
-    (found,) = breakdowns(Panel.of(SEALS), history, set_aside_pairs(history))
+def by_value(record):
+    (found,) = breakdowns(Panel.of(SEALS), record, set_aside_pairs(record))
     return found, {row.value: row for row in found.values}
 
 
@@ -57,8 +57,10 @@ def test_a_breakdown_s_relative_interval_allows_for_the_error_of_control():
 
 
 def test_each_value_has_its_own_effect_and_the_verdict_is_untouched():
-    history = History.begin(replace(PLAN, metrics=METRICS | {"each": Metric("lower", ratio=tuple(METRICS))}))
-    found, rows = by_value(history)
+    record = ExperimentRecord.begin(
+        replace(PLAN, metrics=METRICS | {"each": Metric("lower", ratio=tuple(METRICS))})
+    )
+    found, rows = by_value(record)
     mean, median, _, each = rows["fast"].metrics
     assert mean.low < -3 * np.exp(0.125) < mean.high < 0
     assert median.relative.low < -0.3 < median.relative.high < 0
@@ -68,14 +70,14 @@ def test_each_value_has_its_own_effect_and_the_verdict_is_untouched():
     assert [value for value, row in rows.items() if row.mix_changed] == ["moved", None]
     assert labels.share(rows["moved"]) == "12.5% to 25.0%"
     assert "unlike requests" in " ".join(labels.notes(found))
-    plain = results(Panel.of(seals(PLAN)), history)
-    assert results(Panel.of(SEALS), history).metrics == plain.metrics
+    plain = results(Panel.of(seals(PLAN)), record)
+    assert results(Panel.of(SEALS), record).metrics == plain.metrics
 
 
 def test_intervals_widen_with_the_number_of_values():
     more = replace(PLAN, labels=PLAN.labels | {"tier": tuple("abcdefghijklmnopqrst")})
-    wide = breakdowns(Panel.of(SEALS), History.begin(more))[0].values[0].metrics[0]
-    narrow = by_value(History.begin(PLAN))[1]["fast"].metrics[0]
+    wide = breakdowns(Panel.of(SEALS), ExperimentRecord.begin(more))[0].values[0].metrics[0]
+    narrow = by_value(ExperimentRecord.begin(PLAN))[1]["fast"].metrics[0]
     assert wide.low < narrow.low < narrow.high < wide.high
 
 
@@ -84,19 +86,19 @@ def test_it_leaves_out_what_was_set_aside_only_if_the_verdict_does(factor, verdi
     early = seals(PLAN, range(40), factor)
     sealed = [replace(seal, metrics=other.metrics) for seal, other in zip(SEALS, early, strict=False)]
     aside = SetAside(from_us=0, to_us=40 * HOUR_US, reason="x", created_us=0, author="")
-    history = replace(History.begin(PLAN), set_asides=(aside,))
-    found = findings(Panel.of(sealed + SEALS[len(sealed) :]), history)
+    record = replace(ExperimentRecord.begin(PLAN), set_asides=(aside,))
+    found = findings(Panel.of(sealed + SEALS[len(sealed) :]), record)
     assert (found.results.verdict, found.breakdowns[0].pairs_set_aside) == (verdict, left_out)
 
 
 def test_it_uses_the_blocks_with_the_present_values_less_those_set_aside():
-    whole = by_value(History.begin(PLAN))[1]["fast"].metrics[0].count
-    before = replace(History.begin(replace(PLAN, labels={"route": ("fast",)})), horizon=30)
+    whole = by_value(ExperimentRecord.begin(PLAN))[1]["fast"].metrics[0].count
+    before = replace(ExperimentRecord.begin(replace(PLAN, labels={"route": ("fast",)})), horizon=30)
     assert by_value(before.extended(PLAN, 0))[1]["fast"].metrics[0].count == whole // 2
     aside = SetAside(from_us=0, to_us=6 * HOUR_US, reason="x", created_us=0, author="")
-    found, rows = by_value(replace(History.begin(PLAN), set_asides=(aside,)))
+    found, rows = by_value(replace(ExperimentRecord.begin(PLAN), set_asides=(aside,)))
     assert (found.pairs_set_aside, rows["fast"].metrics[0].count) == (3, whole * 9 // 10)
-    assert breakdowns(Panel(), History.begin(PLAN))[0].values[0].metrics[0].effect is None
+    assert breakdowns(Panel(), ExperimentRecord.begin(PLAN))[0].values[0].metrics[0].effect is None
 
 
 def test_a_file_with_a_column_of_labels(cli, tmp_path):

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from switchback.ledger.seal import Deaths, Requests
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import experiment, recorded, summary
 
@@ -43,7 +43,7 @@ def judged(metrics, lookups=(2, 1), served=(1, 1), hung=(0, 0), hits=(0.5, 0.5),
             deaths=Deaths(0, (), unwatched),
         )
 
-    return answer([*map(with_lookups, recorded(plan, draw))], History.begin(plan))
+    return answer([*map(with_lookups, recorded(plan, draw))], ExperimentRecord.begin(plan))
 
 
 @pytest.mark.parametrize("metrics", METRICS.values(), ids=METRICS)

@@ -8,7 +8,7 @@ from switchback.analysis.plans.planning import Question, plan
 from switchback.analysis.verdicts.amounts import amount
 from switchback.schedule.changes import halt
 from switchback.schedule.experiment import Metric
-from switchback.schedule.versions import History, Suspension, Trip
+from switchback.schedule.versions import ExperimentRecord, Suspension, Trip
 from tests.analysis.fleets import scaled
 from tests.analysis.test_results import answer, edited
 from tests.analysis.worlds import HOUR_US, experiment, recorded, seals
@@ -20,7 +20,7 @@ def without_big(weight, blocks=40, factor=0.8, reports_until=0):
     ours = experiment(weights={"small": 1, "big": weight}, coin="fleet")
     sealed = seals(ours, range(blocks), factor)
     sealed = [s if s.cluster == "small" or s.plan.block < reports_until else scaled(s, 0) for s in sealed]
-    return answer(sealed, History.begin(ours))
+    return answer(sealed, ExperimentRecord.begin(ours))
 
 
 @pytest.mark.parametrize("reports_until", [0, 4, 14])
@@ -33,7 +33,7 @@ def test_a_gain_does_not_ship_for_a_cluster_that_hardly_reported(blocks, verdict
 def test_a_cluster_that_idles_for_most_of_every_day_stands_in_no_verdicts_way():
     ours = experiment(pairs=60, weights={"small": 1, "big": 99}, coin="fleet")
     sealed = [s if s.cluster == "small" or s.plan.block % 24 < 8 else scaled(s, 0) for s in seals(ours)]
-    assert answer(sealed, History.begin(ours)).verdict == "better"
+    assert answer(sealed, ExperimentRecord.begin(ours)).verdict == "better"
 
 
 def test_a_small_cluster_that_never_reported_is_named_beside_the_verdict():
@@ -49,7 +49,7 @@ def test_a_cluster_that_never_reported_excuses_no_loss():
 def test_the_worst_case_in_the_first_line_is_the_end_of_the_tables_interval():
     ours = experiment(1, primary="failed", metrics={"failed": Metric("lower")})
     sealed = recorded(ours, lambda random, _: {"failed": random.random((13, 100)) < 0.005})
-    found = answer(sealed, History.begin(ours))
+    found = answer(sealed, ExperimentRecord.begin(ours))
     assert f"could raise failed by {amount(100 * found.metrics[0].relative.high)}%" in found.headline
 
 
@@ -57,12 +57,14 @@ def test_the_worst_case_in_the_first_line_is_the_end_of_the_tables_interval():
 @pytest.mark.parametrize(("block", "of_the_new"), [(20, True), (19, False)])
 def test_harm_is_put_down_to_the_settings_under_which_it_came(block, of_the_new, halted):
     first, trip = experiment(), Trip(metric="latency_ms", rule="twice_as_bad")
-    sealed, history = edited(20, replace(first, treatment={"depth": 9}), first)
+    sealed, record = edited(20, replace(first, treatment={"depth": 9}), first)
     at_us = first.start_of(block) + 1
-    suspension = Suspension(trip=trip, from_us=at_us, witness="cache-00", treated_us=at_us, harmed_us=at_us)
-    history = replace(history, horizon=24, suspensions=(suspension,))
-    history = replace(halt(history, first.start_of(21), ""), trip=trip) if halted else history
-    headline = answer((seal for seal in sealed if seal.plan.block < 20), history).headline
+    suspension = Suspension(
+        trip=trip, from_us=at_us, worst_cluster="cache-00", treated_us=at_us, harmed_us=at_us
+    )
+    record = replace(record, horizon=24, suspensions=(suspension,))
+    record = replace(halt(record, first.start_of(21), ""), trip=trip) if halted else record
+    headline = answer((seal for seal in sealed if seal.plan.block < 20), record).headline
     assert ("The harm came under the new settings." in headline) == of_the_new
     assert ("and not the new ones" in headline) != of_the_new
 
@@ -74,7 +76,9 @@ def test_an_incident_under_treatment_does_not_move_control():
         harmed = seal.plan.arm and 100 <= seal.plan.block < 124
         return {"latency_ms": random.normal(23 + 300 * harmed, 1, (13, 50))}
 
-    assert answer(recorded(ours, draw), History.begin(ours)).metrics[0].control == pytest.approx(23, abs=0.05)
+    assert answer(recorded(ours, draw), ExperimentRecord.begin(ours)).metrics[0].control == pytest.approx(
+        23, abs=0.05
+    )
 
 
 def test_a_plan_weighs_a_new_cluster_by_its_traffic_since_it_began():

@@ -12,7 +12,7 @@ from switchback.analysis.verdicts.decision import analyze
 from switchback.ledger.seal import Death, Deaths, Explained, Missing, Requests
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.fleets import SECOND_US, scaled
 from tests.analysis.test_results import answer, panel_of
 from tests.analysis.test_silences import doubts
@@ -23,7 +23,7 @@ SHORT = experiment(1, 10, block_us=6 * SECOND_US, washout_us=SECOND_US, hold_us=
 
 
 def outcome(sealed, plan):
-    found = answer([replace(seal, format=5) for seal in sealed], History.begin(plan))
+    found = answer([replace(seal, format=5) for seal in sealed], ExperimentRecord.begin(plan))
     return found.verdict, doubts(found)
 
 
@@ -57,7 +57,7 @@ def test_a_death_that_also_lost_rows_counts_once(node, deaths):
     span = Missing("a" * 32, node, sealed[4].plan.start_us + SECOND_US, sealed[4].plan.end_us, "lost")
     roster = tuple(replace(m, node=node) if m.stream == span.stream else m for m in sealed[4].roster)
     sealed[4] = replace(dying(sealed[4]), missing=(span,), roster=roster)
-    assert read_run(panel_of(sealed), History.begin(SHORT))[0].deaths[0].sum() == deaths
+    assert read_run(panel_of(sealed), ExperimentRecord.begin(SHORT))[0].deaths[0].sum() == deaths
 
 
 @pytest.mark.parametrize(("crashes", "expected"), [(1, ("withheld", {"deaths"})), (0, SHIPPED)])
@@ -72,7 +72,7 @@ def test_the_deaths_of_other_clusters_hide_none_that_comes_in_every_block_of_one
 
 def test_deaths_that_lean_only_since_an_upgrade_say_that_earlier_ones_went_unreported():
     sealed = [dying(s, s.plan.arm) if s.plan.block > 7 else replace(s, deaths=None) for s in seals(SHORT)]
-    found = answer(sealed, History.begin(SHORT))
+    found = answer(sealed, ExperimentRecord.begin(SHORT))
     assert found.verdict == "withheld" and "In 4 treatment and 4 control blocks" in " ".join(found.reasons)
 
 
@@ -167,7 +167,7 @@ def test_a_tenth_of_the_requests_that_go_unrecorded_in_the_hold_that_ends_the_ru
 
 
 def test_without_counts_that_tenth_passes_for_less_traffic_and_the_verdict_says_so():
-    found = answer(under(1 - 0.1 * (STAY > 40)), History.begin(HELD))
+    found = answer(under(1 - 0.1 * (STAY > 40)), ExperimentRecord.begin(HELD))
     assert found.verdict == "better" and "could pass for less traffic" in " ".join(found.caveats)
 
 
@@ -185,7 +185,9 @@ def test_blocks_that_show_nothing_as_a_hold_begins_do_not_make_its_failure_an_ol
 
 def test_an_arm_in_which_no_request_was_counted_is_not_said_to_have_lost_none():
     sealed = [counted(seal, 130) if seal.plan.block > 330 else seal for seal in under(1.0)]
-    checks = {check.name: check.finding for check in answer(sealed, History.begin(HELD)).metrics[0].checks}
+    checks = {
+        check.name: check.finding for check in answer(sealed, ExperimentRecord.begin(HELD)).metrics[0].checks
+    }
     assert checks["unrecorded"].endswith("not counted in control.")
 
 
@@ -294,6 +296,6 @@ def test_advice_on_contamination_names_the_cause_that_an_agent_gave():
         return replace(seal, excluded={"cache_unconfirmed": (3,) * SLICES}, causes=(span,))
 
     plan = experiment(1, 20)
-    found = answer(map(doubted, seals(plan)), History.begin(plan))
+    found = answer(map(doubted, seals(plan)), ExperimentRecord.begin(plan))
     assert found.verdict == "withheld"
     assert "something else wrote the configuration of cache-1" in " ".join(found.next_steps)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from switchback.analysis.verdicts.edits import could_flatter
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History, SetAside
+from switchback.schedule.versions import ExperimentRecord, SetAside
 from tests.analysis.test_results import answer, edited
 from tests.analysis.worlds import experiment, recorded, seals
 
@@ -41,8 +41,8 @@ def test_an_edit_before_any_numbers_is_free():
 
 
 def test_a_misspelt_guardrail_may_be_removed():
-    sealed, history = edited(24, replace(PLAN, metrics=LATENCY), PLAN)
-    found = answer((replace(s, metrics={"latency_ms": s.metrics["latency_ms"]}) for s in sealed), history)
+    sealed, record = edited(24, replace(PLAN, metrics=LATENCY), PLAN)
+    found = answer((replace(s, metrics={"latency_ms": s.metrics["latency_ms"]}) for s in sealed), record)
     assert found.verdict == "better" and "removed the guardrail hit" in found.notes[0]
 
 
@@ -57,9 +57,11 @@ def costly(first, second, at_block, end, cost=2.0, **changes):
         means = {"latency_ms": 19 - 3 * seal.plan.arm, "cpu_ms": 10 + extra}
         return {name: random.normal(means[name], 0.2, (SLICES, 50)) for name in seal.plan.metrics}
 
-    history = replace(History.begin(first), horizon=at_block).extended(second, first.start_of(at_block - 1))
+    record = replace(ExperimentRecord.begin(first), horizon=at_block).extended(
+        second, first.start_of(at_block - 1)
+    )
     sealed = recorded(first, draw, range(at_block)) + recorded(second, draw, range(at_block, 150))
-    return answer((seal for seal in sealed if seal.plan.block < end), replace(history, **changes))
+    return answer((seal for seal in sealed if seal.plan.block < end), replace(record, **changes))
 
 
 FIRST = experiment(2, 75, metrics=CPU, coin="staged")
@@ -98,8 +100,8 @@ def test_a_set_aside_does_not_clear_the_harm_that_stood_at_an_edit():
 @pytest.mark.parametrize("harm_from", [0, 14])
 def test_harm_is_not_cleared_by_widening_its_margin_and_then_cutting_off_its_data(harm_from):
     wider = replace(FIRST, metrics=LATENCY | {"cpu_ms": Metric("lower", margin_percent=50)})
-    history = replace(History.begin(FIRST), horizon=14).extended(wider, FIRST.start_of(13))
-    history = replace(history, horizon=60).extended(replace(wider, coin="fleet"), FIRST.start_of(59))
+    record = replace(ExperimentRecord.begin(FIRST), horizon=14).extended(wider, FIRST.start_of(13))
+    record = replace(record, horizon=60).extended(replace(wider, coin="fleet"), FIRST.start_of(59))
 
     def draw(random, seal):
         means = {
@@ -108,8 +110,8 @@ def test_harm_is_not_cleared_by_widening_its_margin_and_then_cutting_off_its_dat
         }
         return {name: random.normal(mean, 0.2, (SLICES, 50)) for name, mean in means.items()}
 
-    sealed = recorded(FIRST, draw, range(60)) + recorded(history.experiment, draw, range(60, 90))
-    assert answer(sealed, history).verdict == "withheld"
+    sealed = recorded(FIRST, draw, range(60)) + recorded(record.experiment, draw, range(60, 90))
+    assert answer(sealed, record).verdict == "withheld"
 
 
 def test_a_new_treatment_is_judged_afresh():
@@ -123,11 +125,11 @@ def test_an_edit_of_the_clusters_is_announced():
 
 def test_a_cluster_that_edits_took_out_for_a_while_lost_nothing():
     whole = experiment(2, 30, coin="independent")
-    alone, history = replace(whole, weights={"cache-00": 1}), History.begin(whole)
+    alone, record = replace(whole, weights={"cache-00": 1}), ExperimentRecord.begin(whole)
     for block, plan in ((10, alone), (40, whole)):
-        history = replace(history, horizon=block).extended(plan, whole.start_of(block - 1))
+        record = replace(record, horizon=block).extended(plan, whole.start_of(block - 1))
     found = answer(
-        seals(whole, range(10)) + seals(alone, range(10, 40)) + seals(whole, range(40, 60)), history
+        seals(whole, range(10)) + seals(alone, range(10, 40)) + seals(whole, range(40, 60)), record
     )
     checks = {check.name: check.finding for check in found.metrics[0].checks}
     assert found.verdict == "better" and checks["hidden_effect"].startswith("Nothing was lost")
@@ -136,19 +138,19 @@ def test_a_cluster_that_edits_took_out_for_a_while_lost_nothing():
 def test_an_extended_run_is_still_running_at_its_first_end():
     first = experiment(pairs=10)
     longer = replace(first, blocks=28)
-    history = replace(History.begin(first), horizon=16).extended(longer, first.start_of(15))
-    found = answer(seals(longer, range(20), factor=1.3), history)
+    record = replace(ExperimentRecord.begin(first), horizon=16).extended(longer, first.start_of(15))
+    found = answer(seals(longer, range(20), factor=1.3), record)
     assert (found.look, found.running) == ("final", True) and found.headline.startswith("Halt it")
 
 
 def after_two_edits(second, third, first=None, made=(21, 21)):
     """Both take effect at block 24, so the first of them never does. `made` are blocks."""
     first = first or replace(PLAN, metrics=LATENCY)
-    history = replace(History.begin(first), horizon=24)
+    record = replace(ExperimentRecord.begin(first), horizon=24)
     for plan, block in zip((second, third), made, strict=True):
-        history = history.extended(plan, first.start_of(block))
-    assert [version.first_block for version in history.versions] == [0, 24, 24]
-    return answer(seals(first), history)
+        record = record.extended(plan, first.start_of(block))
+    assert [version.first_block for version in record.versions] == [0, 24, 24]
+    return answer(seals(first), record)
 
 
 @pytest.mark.parametrize(
@@ -172,13 +174,13 @@ def with_wider_margin(cpu_ms, before, after):
     """The edit comes at pair 16 of 40. `cpu_ms` takes a generator and a plan of a block."""
     first = experiment(1, 40, metrics=LATENCY | {"cpu_ms": before})
     second = replace(first, metrics=LATENCY | {"cpu_ms": after})
-    history = replace(History.begin(first), horizon=32).extended(second, first.start_of(31))
+    record = replace(ExperimentRecord.begin(first), horizon=32).extended(second, first.start_of(31))
 
     def draw(random, seal):
         latency_ms = random.normal(19 - 3 * seal.plan.arm, 2, (SLICES, 200))
         return {"latency_ms": latency_ms, "cpu_ms": cpu_ms(random, seal.plan)}
 
-    return answer(recorded(first, draw), history)
+    return answer(recorded(first, draw), record)
 
 
 @pytest.mark.parametrize(("harm", "verdict"), [(12, "withheld"), (0, "better")])

@@ -5,7 +5,7 @@ import pytest
 
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import KEPT, SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import experiment, recorded
 
@@ -30,7 +30,7 @@ def checked_out(name, metric, checkouts):
     def draw(random, seal):
         return values | {"latency_ms": random.normal(20 - 3 * seal.plan.arm, 2, (SLICES, 400))}
 
-    return answer(recorded(plan, draw), History.begin(plan))
+    return answer(recorded(plan, draw), ExperimentRecord.begin(plan))
 
 
 @pytest.mark.parametrize("kind", GUARDRAILS)
@@ -64,3 +64,30 @@ def test_a_cluster_with_no_failure_has_an_interval_too():
 @pytest.mark.parametrize(("checkouts", "verdict"), [(1, "withheld"), (20, "better")])
 def test_a_quantile_needs_values_beyond_it(checkouts, verdict):
     assert checked_out("percent", Metric("lower", (0.99,), margin=20), checkouts).verdict == verdict
+
+
+def with_errors(plan, rate, requests, pairs):
+    def draw(random, seal):
+        failed = random.random((SLICES, requests)) < rate
+        calls = random.normal(7 - 3 * seal.plan.arm, 0.1, failed.shape)
+        return {"error": failed, "paid": ~failed, "calls": calls}
+
+    return answer(recorded(plan, draw, range(2 * pairs)), ExperimentRecord.begin(plan))
+
+
+def test_an_early_interval_that_is_cut_off_at_no_errors_does_not_lean_towards_harm():
+    metrics = {"calls": Metric("lower"), "error": Metric("lower", margin=0.005)}
+    plans = (experiment(1, 40, seed, coin="staged", primary="calls", metrics=metrics) for seed in range(30))
+    rows = [with_errors(plan, 0.01, 200, 6).metrics[1] for plan in plans]
+    within = [row for row in rows if row.low == -row.control and row.launch.high <= 0.005]
+    assert len(within) > 3 and {row.guard for row in within} == {"safe"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Cut there, it would often miss the truth.")
+@pytest.mark.parametrize(("name", "better"), [("error", "lower"), ("paid", "higher")])
+def test_no_interval_takes_a_rate_below_none_or_above_all(name, better):
+    plan = experiment(2, 40, primary=name, metrics={name: Metric(better)})
+    found = with_errors(plan, 0.004, 5, 12)
+    [row] = found.metrics
+    for each in (found, row, row.short_blocks, row.likeliest, row.launch):
+        assert 0 <= row.control + each.low < row.control + each.high <= 1

@@ -10,7 +10,7 @@ from switchback.analysis.plans import planning, rehearsal
 from switchback.analysis.results import pilot
 from switchback.schedule.experiment import MINUTE_US, Metric
 from switchback.schedule.plan import KEPT, SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis import test_results
 from tests.analysis.test_files import ANALYZE, BY_TIMES, CLEAN, HEADER, answer, as_csv, renumbered, run  # noqa: F401
 from tests.analysis.worlds import HOUR_US, World, experiment, recorded
@@ -85,17 +85,17 @@ def test_history_by_the_hour_plans_as_fine_history_does():
 
 def piloted(primary, draw, pairs=40, seed=1):
     plan = experiment(1, pairs, seed, primary=primary, metrics={"latency_ms": Metric("lower", (0.5, 0.99))})
-    return recorded(plan, lambda random, seal: {"latency_ms": draw(random, seal.plan.arm)}), History.begin(
-        plan
-    )
+    return recorded(
+        plan, lambda random, seal: {"latency_ms": draw(random, seal.plan.arm)}
+    ), ExperimentRecord.begin(plan)
 
 
 def test_a_pilot_plans_for_its_primary_quantile():
     def draw(factor):
         return lambda random, arm: factor**arm * random.lognormal(3, 0.8, (SLICES, 100))
 
-    sealed, history = piloted("latency_ms.p99", draw(1))
-    found = pilot(Panel.of(sealed), history)
+    sealed, record = piloted("latency_ms.p99", draw(1))
+    found = pilot(Panel.of(sealed), record)
     question = planning.Question(HOUR_US, HOUR_US // 2, duration_us=40 * HOUR_US, settles_within_us=0)
     plan = planning.plan(np.array(found.counts), np.array(found.sums), HOUR_US, question)
     assert plan.level == pytest.approx(np.exp(3 + 0.8 * 2.326), rel=0.05)
@@ -106,11 +106,11 @@ def test_a_pilot_plans_for_its_primary_quantile():
 
 def test_a_pilot_keeps_the_washout_that_a_quantile_needs():
     cold = (np.arange(SLICES) < KEPT.start - 1)[:, None]
-    sealed, history = piloted(
+    sealed, record = piloted(
         "latency_ms.p50",
         lambda random, arm: random.normal(np.where(cold, 30, 16) if arm else 19, 2, (SLICES, 99)),
     )
-    assert pilot(Panel.of(sealed), history).washout_us == HOUR_US // 2
+    assert pilot(Panel.of(sealed), record).washout_us == HOUR_US // 2
 
 
 def test_a_plan_for_days_of_one_second_blocks_rehearses_short_runs(monkeypatch):

@@ -9,10 +9,10 @@ from msgspec import structs
 from switchback.analysis.inputs.table import Series, Totals
 from switchback.analysis.verdicts.decision import analyze
 from switchback.analysis.verdicts.guardrails import conclude
-from switchback.ledger.seal import Doubt, ExcludedSummary
+from switchback.ledger.seal import ExcludedSummary, UnconfirmedSpan
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import KEPT, SLICES
-from switchback.schedule.versions import History, Trip
+from switchback.schedule.versions import ExperimentRecord, Trip
 from tests.analysis.test_results import BEGUN, PLAN, SEALS, answer
 from tests.analysis.worlds import World, experiment, recorded, seals, summary
 
@@ -116,8 +116,8 @@ def test_a_worse_metric_is_not_also_harmful_through_its_own_quantiles():
 @pytest.mark.parametrize("pairs", [0, 2, 20])
 def test_an_automatic_halt_is_harmful_however_early(pairs):
     trip = Trip(metric="latency_ms", rule="halt_above")
-    history = structs.replace(BEGUN, horizon=40, halted_us=PLAN.start_of(2 * pairs) + 1, trip=trip)
-    found = answer(SEALS, history)
+    record = structs.replace(BEGUN, horizon=40, halted_us=PLAN.start_of(2 * pairs) + 1, trip=trip)
+    found = answer(SEALS, record)
     assert (found.verdict, found.effect is None) == ("harmful", pairs < 6)
     assert found.headline.startswith(f"Do not ship. Treatment is harmful: {trip}")
 
@@ -135,10 +135,10 @@ def crashed(block_slice, errors, arm=1):
         sealed[at],
         excluded={"cache_unconfirmed": counts},
         excluded_metrics={"error": ExcludedSummary(counts, counts)},
-        doubts=(Doubt("valkey-7", 0, 1),),
+        doubts=(UnconfirmedSpan("valkey-7", 0, 1),),
         format=2,
     )
-    return answer(sealed, History.begin(plan)), sealed[at]
+    return answer(sealed, ExperimentRecord.begin(plan)), sealed[at]
 
 
 @pytest.mark.parametrize("block_slice", [0, KEPT.start, SLICES - 1])
@@ -190,7 +190,7 @@ def with_a_tail(slow_ms, requests_in):
         means = np.where(np.arange(requests) % 50, usual, slow)
         return {"latency_ms": means * random.normal(1, 0.05, (SLICES, requests))}
 
-    return answer(recorded(plan, draw), History.begin(plan))
+    return answer(recorded(plan, draw), ExperimentRecord.begin(plan))
 
 
 @pytest.mark.parametrize(("slow_ms", "verdict"), [(203, "harmful"), (100, "better")])
@@ -222,3 +222,12 @@ def test_a_guardrails_suspect_check_leaves_the_verdict_undecided():
     ]
     assert doubted and {look.verdict for look in doubted} == {"undecided"}
     assert "the guardrail error is in doubt: one arm records more invalid values" in doubted[0].headline
+
+
+@pytest.mark.parametrize(("level", "verdict"), [(0.0, "withheld"), (0.8, "better")])
+def test_a_good_outcome_that_a_query_never_shows_clears_nothing(level, verdict):
+    table = World().table(experiment())
+    counts = table.series["latency_ms"].counts
+    booked = Series(counts, level * counts, Metric("higher", margin=0.04, query="warehouse"))
+    found = analyze(replace(table, series=table.series | {"booked": booked}))
+    assert found.verdict == verdict and ("a sum of 0 in every window" in str(found.reasons)) == (not level)

@@ -9,8 +9,8 @@ from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.inputs.table import Schedule
 from switchback.analysis.results import results
 from switchback.schedule.experiment import Metric
-from switchback.schedule.versions import History, SetAside
-from tests.analysis.test_launch import plan
+from switchback.schedule.versions import ExperimentRecord, SetAside
+from tests.analysis.test_long_run_effect import plan
 from tests.analysis.worlds import HOUR_US, recorded
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -27,8 +27,8 @@ def judged(primary, level, spread=lambda stay: 2, aside=(), **lengths):
 
     at, told = experiment.start_of, {"reason": "", "created_us": experiment.end_us, "author": ""}
     set_asides = tuple(SetAside(from_us=at(block), to_us=at(block + 1), **told) for block in aside)
-    history = replace(History.begin(experiment), set_asides=set_asides)
-    found = results(Panel.of(recorded(experiment, draw)), history)
+    record = replace(ExperimentRecord.begin(experiment), set_asides=set_asides)
+    found = results(Panel.of(recorded(experiment, draw)), record)
     return found.verdict, next(row for row in found.metrics if row.statistic == "p99")
 
 
@@ -73,7 +73,7 @@ def test_an_incident_under_control_hides_neither_a_gain_nor_a_harmed_p99(number)
     assert verdict != "better" and p99.effect == pytest.approx(5, abs=1)
 
 
-def test_one_spell_that_decides_treatments_p99_is_named_and_can_be_set_aside():
+def test_one_episode_that_decides_treatments_p99_is_named_and_can_be_set_aside():
     verdict, p99 = with_an_incident(1)
     assert verdict == "undecided" and "set it aside" in p99.next_steps[0]
     assert with_an_incident(1, is_set_aside=True)[0] == "better"

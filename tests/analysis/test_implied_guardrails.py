@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from switchback.schedule.experiment import Metric
 from switchback.schedule.implied import IMPLIED, with_implied
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import experiment, recorded, summary
 
@@ -24,7 +24,7 @@ def judged(rates, records=lambda seal: True, seed=1, **changes):
         unrecorded = {name: np.zeros((SLICES, 0)) for name in plan.metrics}
         return unrecorded | values | (flags if records(seal) else {})
 
-    return answer(recorded(plan, draw), History.begin(plan))
+    return answer(recorded(plan, draw), ExperimentRecord.begin(plan))
 
 
 def names(found):
@@ -77,7 +77,7 @@ def beneath_another_layer(plan, in_clusters, rates=(0, 0)):
         replace(seal, metrics=seal.metrics | {"abandoned": unknown}) if seal.cluster in in_clusters else seal
         for seal in recorded(plan, draw)
     ]
-    return answer(sealed, History.begin(plan))
+    return answer(sealed, ExperimentRecord.begin(plan))
 
 
 @pytest.mark.parametrize("clusters", [0, 1, 4])

@@ -10,7 +10,7 @@ from switchback.analysis.verdicts.halting_verdict import halting_verdict
 from switchback.ledger.seal import Outlasting, OutlastingSummary
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_counts import counted, dying
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import experiment, seals, summary
@@ -50,7 +50,7 @@ class Run:
             np.random.default_rng(self.seed),
             seals(plan, range(2 * self.sealed_pairs), requests=1),
         )
-        return answer([self._sealed(seal, random) for seal in blank], History.begin(plan))
+        return answer([self._sealed(seal, random) for seal in blank], ExperimentRecord.begin(plan))
 
     def outcome(self):
         found = self.results()
@@ -168,7 +168,7 @@ def test_dearer_misses_are_harm_only_if_control_had_fewer_as_dear(dear_ms, verdi
         misses = [dear_ms] * 30 + [10] * 20 if seal.plan.arm else [30] * 30 + [10] * 50
         db_ms = summary(random.normal(misses, 1, (SLICES, len(misses))))
         sealed.append(replace(seal, metrics=seal.metrics | {"db_ms": db_ms}))
-    found = answer(sealed, History.begin(plan))
+    found = answer(sealed, ExperimentRecord.begin(plan))
     assert (found.verdict, bool(halting_verdict(found))) == (verdict, verdict == "harmful")
 
 
@@ -184,7 +184,7 @@ def test_controls_stuck_requests_explain_a_loss_only_if_they_outweigh_it(primary
         metrics = seal.metrics | {"cpu_ms": sound[block].metrics["cpu_ms"]}
         after_control = block > 0 and not sealed[block - 1].plan.arm
         sealed[block] = replace(seal, format=5, metrics=metrics, outlasting=(stuck,) * after_control)
-    found = answer(sealed, History.begin(plan))
+    found = answer(sealed, ExperimentRecord.begin(plan))
     assert (found.verdict in ("worse", "harmful"), bool(halting_verdict(found))) == (halts, halts)
 
 
@@ -197,7 +197,7 @@ def with_mix(control, treatment, better="lower", writes_none=False):
         x = summary(random.normal(values, 1, (SLICES, len(values))))
         x = replace(x, slice_invalid=((200 - len(values)) * writes_none,) * SLICES)
         sealed.append(replace(seal, metrics=seal.metrics | {"x": x}))
-    found = answer(sealed, History.begin(plan))
+    found = answer(sealed, ExperimentRecord.begin(plan))
     assert bool(halting_verdict(found)) == (found.verdict == "harmful")
     return found.verdict
 
@@ -209,7 +209,7 @@ def test_more_calls_excuse_no_fall_in_their_rate_of_success():
         calls, failing = (120, 0.25) if seal.plan.arm else (80, 0.1)
         ok = summary(1.0 * (random.random((SLICES, calls)) > failing))
         sealed.append(replace(seal, metrics=seal.metrics | {"ok": ok}))
-    assert halting_verdict(answer(sealed, History.begin(plan))).verdict == "harmful"
+    assert halting_verdict(answer(sealed, ExperimentRecord.begin(plan))).verdict == "harmful"
 
 
 def test_skipping_a_metric_that_control_nearly_always_records_excuses_no_harm():

@@ -4,7 +4,7 @@ import pytest
 
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_ratios import HELD, held_blocks
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import experiment, recorded
@@ -23,7 +23,7 @@ def drained(seed, blocks, left, pairs=37, factor=1.0):
         median = (40 if slow else 20) * factor**seal.plan.arm
         return {"latency_ms": median * random.lognormal(0, 0.25, (SLICES, requests))}
 
-    return answer(recorded(plan, draw), History.begin(plan))
+    return answer(recorded(plan, draw), ExperimentRecord.begin(plan))
 
 
 @pytest.mark.parametrize("left", [0, 30, 400], ids=["drained", "partly drained", "failed over to"])

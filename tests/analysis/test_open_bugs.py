@@ -9,8 +9,8 @@ from switchback.analysis.inputs.table import Schedule
 from switchback.analysis.results import results
 from switchback.analysis.verdicts.decision import analyze
 from switchback.ledger.seal import Member
-from switchback.schedule.versions import History
-from tests.analysis.test_launch import adding, plan
+from switchback.schedule.versions import ExperimentRecord
+from tests.analysis.test_long_run_effect import adding, plan
 from tests.analysis.test_rule import hours_on
 from tests.analysis.worlds import World, experiment, recorded
 
@@ -30,7 +30,7 @@ def test_a_leak_does_not_ship_when_rosters_show_that_a_restart_split_the_longest
         replace(seal, roster=(Member(("b" if seal.plan.block >= restart else "a") * 32, "app", "app"),))
         for seal in recorded(TWO_WEEKS, draw)
     ]
-    assert results(Panel.of(sealed), History.begin(TWO_WEEKS)).verdict != "better"
+    assert results(Panel.of(sealed), ExperimentRecord.begin(TWO_WEEKS)).verdict != "better"
 
 
 def test_a_wrong_settles_within_ships_no_loss():

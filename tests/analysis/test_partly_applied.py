@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.results import results
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.worlds import experiment, seals
 
 FLAG = experiment(1, pairs=24)
@@ -14,7 +14,7 @@ PLAN = replace(FLAG, control={"size": 1}, treatment={"size": 2})
 
 def judged(fields_of, plan=PLAN):
     panel = Panel.of([replace(seal, **fields_of(seal.plan.block)) for seal in seals(plan)])
-    found = results(panel, History.begin(plan))
+    found = results(panel, ExperimentRecord.begin(plan))
     return found.verdict, " ".join([*found.reasons, *found.notes])
 
 

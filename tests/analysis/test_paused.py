@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from switchback.analysis.results import results
 from switchback.schedule.pauses import Pause
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.worlds import experiment, seals
 from verification.calibration import estimator
 from verification.calibration.suites.pauses import CASES
@@ -20,7 +20,7 @@ def judged(arm, count, blocks):
     spans = ((each.start_us + PLAN.block_us // 2, each.end_us + blocks * PLAN.block_us) for each in plans)
     pauses = tuple(Pause(id=str(a), from_us=a, until_us=b, by="ann", reason="paged") for a, b in spans)
     return results(
-        estimator.panel_of(sealed), replace(History.begin(PLAN), horizon=PLAN.blocks, pauses=pauses)
+        estimator.panel_of(sealed), replace(ExperimentRecord.begin(PLAN), horizon=PLAN.blocks, pauses=pauses)
     )
 
 
@@ -53,6 +53,6 @@ def test_nothing_ships_if_one_cluster_was_paused_for_most_of_the_run(share, verd
     plan = replace(experiment(4, 100, hold_us=0), settles_within_us=0)
     cluster, until_us = max(plan.weights), plan.start_of(round(share * plan.blocks))
     pause = Pause(id="a", from_us=plan.start_us, until_us=until_us, clusters=(cluster,))
-    history = replace(History.begin(plan), horizon=plan.blocks, pauses=(pause,))
-    found = results(estimator.panel_of(list(seals(plan))), history)
+    record = replace(ExperimentRecord.begin(plan), horizon=plan.blocks, pauses=(pause,))
+    found = results(estimator.panel_of(list(seals(plan))), record)
     assert found.verdict == verdict and (cluster in found.headline) == (verdict != "better")

@@ -5,7 +5,7 @@ import pytest
 from switchback.analysis.plans import planning
 from switchback.analysis.verdicts.decision import analyze
 from tests.analysis.test_bound import leaking
-from tests.analysis.test_launch import MISLEADING, adding, plan
+from tests.analysis.test_long_run_effect import MISLEADING, adding, plan
 from tests.analysis.test_rule import GAIN
 from tests.analysis.worlds import HOUR_US, World, experiment
 

@@ -6,7 +6,7 @@ import pytest
 from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import KEPT, SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import HOUR_US, World, experiment, keeping, recorded
 
@@ -24,7 +24,7 @@ def looked_up(draw, clusters=3, pairs=20, seed=1, **fields):
         lookups, chance = draw(seal)
         return {"hits": random.binomial(lookups, chance, SHAPE), "lookups": np.broadcast_to(lookups, SHAPE)}
 
-    return answer(recorded(plan, values), History.begin(plan))
+    return answer(recorded(plan, values), ExperimentRecord.begin(plan))
 
 
 def held_blocks(pairs):

@@ -18,30 +18,48 @@ from switchback.errors import InputError
 from switchback.ledger.seal import Missing, Seal
 from switchback.schedule.changes import halt
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.worlds import HOUR_US, experiment, seals
 
 pytestmark = pytest.mark.filterwarnings("error")
 PLAN = experiment(metrics={"latency_ms": Metric("lower", (0.5, 0.99))})
 SEALS = seals(PLAN)
-BEGUN = History.begin(PLAN)
+BEGUN = ExperimentRecord.begin(PLAN)
 
 
 def panel_of(sealed: Iterable[Seal]) -> Panel:
     return Panel.of(sealed)
 
 
-def answer(sealed: Iterable[Seal], history: History = BEGUN) -> Results:
-    found = results(panel_of(sealed), history)
+def answer(sealed: Iterable[Seal], record: ExperimentRecord = BEGUN) -> Results:
+    found = results(panel_of(sealed), record)
     assert msgspec.json.decode(msgspec.json.encode(found), type=Results) == found
     return found
 
 
 def edited(
     at_block: int, new: Experiment, first: Experiment = PLAN, factor: float = 0.8
-) -> tuple[list[Seal], History]:
-    history = replace(History.begin(first), horizon=at_block).extended(new, first.start_of(at_block - 1))
-    return seals(first, range(at_block)) + seals(new, range(at_block, new.blocks), factor), history
+) -> tuple[list[Seal], ExperimentRecord]:
+    record = replace(ExperimentRecord.begin(first), horizon=at_block).extended(
+        new, first.start_of(at_block - 1)
+    )
+    return seals(first, range(at_block)) + seals(new, range(at_block, new.blocks), factor), record
+
+
+@pytest.mark.parametrize(("lost_blocks", "early"), [(3, "undecided"), (60, "withheld")])
+def test_a_start_with_no_confirmed_arm_withholds_a_run_only_while_that_goes_on(
+    lost_blocks: int, early: str
+) -> None:
+    plan = experiment(1, 30)
+    sealed = [
+        replace(seal, excluded={"expired": seal.confirmed}, confirmed=(0,) * len(seal.confirmed), metrics={})
+        if seal.plan.block < lost_blocks
+        else seal
+        for seal in seals(plan)
+    ]
+    first, last = (answer(each, ExperimentRecord.begin(plan)) for each in (sealed[:12], sealed))
+    assert first.verdict == early and "may have run the wrong arm" in first.headline
+    assert last.verdict == ("better" if early == "undecided" else "withheld")
 
 
 def test_means_and_quantiles_find_the_truth() -> None:
@@ -98,14 +116,14 @@ def test_a_halt_before_the_start_has_no_results() -> None:
 
 @pytest.mark.parametrize("blocks", [32, 60])
 def test_moving_the_end_after_a_look_buys_no_final_interval(blocks: int) -> None:
-    sealed, history = edited(30, replace(PLAN, blocks=blocks))
-    found = answer(sealed, history)
+    sealed, record = edited(30, replace(PLAN, blocks=blocks))
+    found = answer(sealed, record)
     assert (found.pairs, found.look) == (blocks // 2, "interim") and "duration" in found.notes[0]
 
 
 def test_the_first_end_of_an_extended_experiment_is_still_its_final_look() -> None:
-    sealed, history = edited(30, replace(PLAN, blocks=60))
-    assert answer(sealed[: 40 * 4], history).look == "final"
+    sealed, record = edited(30, replace(PLAN, blocks=60))
+    assert answer(sealed[: 40 * 4], record).look == "final"
 
 
 def test_moving_the_end_before_any_numbers_is_free() -> None:
@@ -150,8 +168,10 @@ def test_a_metric_that_nobody_records_is_named() -> None:
 
 
 def test_nobody_is_told_to_record_a_metric_that_agents_make_from_series() -> None:
-    history = History.begin(experiment(metrics={"latency_ms": Metric("lower", series="latency_seconds")}))
-    (step,) = answer((replace(seal, metrics={}) for seal in SEALS), history).next_steps
+    record = ExperimentRecord.begin(
+        experiment(metrics={"latency_ms": Metric("lower", series="latency_seconds")})
+    )
+    (step,) = answer((replace(seal, metrics={}) for seal in SEALS), record).next_steps
     assert "create --check" in step and "record a number" not in step
 
 
@@ -189,7 +209,8 @@ def test_quantiles_follow_the_mean_to_the_long_holds() -> None:
     arms = [seal.plan.arm for seal in quick]
     settled = [index >= 48 and all(arms[index - 48 : index : 16]) for index in range(len(quick))]
     found = answer(
-        (b if late else a for a, b, late in zip(quick, slow, settled, strict=True)), History.begin(plan)
+        (b if late else a for a, b, late in zip(quick, slow, settled, strict=True)),
+        ExperimentRecord.begin(plan),
     )
     assert [(row.basis, row.verdict) for row in found.metrics[:2]] == [
         ("long_holds", "worse"),
@@ -214,13 +235,13 @@ def test_a_pilot_is_history_without_the_effect() -> None:
 
 
 def test_a_halt_that_waited_for_a_quorum_ends_the_run_where_treatment_ended() -> None:
-    history = halt(replace(BEGUN, horizon=40), PLAN.start_of(30), "ann", asked_us=PLAN.start_of(20) + 1)
-    assert (history.halted_us, answer(SEALS, history).pairs) == (PLAN.start_of(30), 10)
+    record = halt(replace(BEGUN, horizon=40), PLAN.start_of(30), "ann", asked_us=PLAN.start_of(20) + 1)
+    assert (record.halted_us, answer(SEALS, record).pairs) == (PLAN.start_of(30), 10)
 
 
 def test_a_finished_run_can_be_told_how_soon_the_change_settles() -> None:
-    history = History.begin(replace(PLAN, settles_within_us=None))
-    sealed = Panel.of(seals(history.experiment))
-    assert results(sealed, history).verdict == "undecided"
-    found = results(sealed, history, settles_within_us=0)
+    record = ExperimentRecord.begin(replace(PLAN, settles_within_us=None))
+    sealed = Panel.of(seals(record.experiment))
+    assert results(sealed, record).verdict == "undecided"
+    found = results(sealed, record, settles_within_us=0)
     assert found.verdict == "better" and "after the numbers could be seen" in found.notes[0]

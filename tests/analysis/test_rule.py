@@ -13,9 +13,9 @@ from switchback.analysis.estimates.spectrum import SeriesFit
 from switchback.analysis.inputs.table import Series
 from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wording import verdicts
-from tests.analysis.test_launch import adding, lagged, plan
+from tests.analysis.test_long_run_effect import adding, lagged, plan
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import HOUR_US, World, experiment, seals, summary
 
@@ -132,7 +132,7 @@ def test_a_tail_that_grows_only_in_the_holds_is_seen_by_its_own_quantile():
         values[:, :10] = random.lognormal(0, 0.05, (13, 10)) * (70 if stay > 6 else 50)
         values[:, 10:] -= 10 * 20 / 490 * (stay > 6)
         sealed.append(structs.replace(seal, metrics={"latency_ms": summary(values)}))
-    found = answer(sealed, History.begin(design))
+    found = answer(sealed, ExperimentRecord.begin(design))
     assert [row.verdict for row in found.metrics] == ["better", "harmful"]
 
 

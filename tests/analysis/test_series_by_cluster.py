@@ -8,7 +8,7 @@ from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.results import results
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.worlds import experiment, seals, summary
 
 ERRORS = Metric("lower", series="errors", per="asked", counter="added", margin=0.01)
@@ -26,7 +26,7 @@ def answer(guardrail, counts_of, is_marked=lambda seal: False):
         made = {name: summary(np.full((SLICES, count), levels[name])) for name, count in counts.items()}
         rows = (sum if guardrail.gauge else max)(counts.values())
         found.append(replace(seal, metrics=made, confirmed=(rows,) * SLICES))
-    return results(Panel.of(found), History.begin(plan)), min(plan.weights)
+    return results(Panel.of(found), ExperimentRecord.begin(plan)), min(plan.weights)
 
 
 @pytest.mark.parametrize("lacks", [False, True])

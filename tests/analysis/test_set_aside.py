@@ -9,7 +9,7 @@ from switchback.analysis.results import results
 from switchback.errors import InputError
 from switchback.schedule import changes
 from switchback.schedule.experiment import Metric
-from switchback.schedule.versions import History, SetAside, Trip, decode_history
+from switchback.schedule.versions import ExperimentRecord, SetAside, Trip, decode_record
 from tests.analysis.fleets import scaled
 from tests.analysis.worlds import HOUR_US, experiment, seals
 
@@ -18,11 +18,11 @@ PLAN = experiment(pairs=40, seed=2, metrics={"latency_ms": Metric("lower", (0.99
 
 
 def aside(*stretches, plan=PLAN, created_us=10**15):
-    history = History.begin(plan)
+    record = ExperimentRecord.begin(plan)
     for first, end in stretches:
         times = {"from_us": 2 * first * HOUR_US, "to_us": 2 * end * HOUR_US, "created_us": created_us}
-        history, _ = changes.set_aside(history, SetAside(**times, reason="INC-1", author="me"))
-    return history
+        record, _ = changes.set_aside(record, SetAside(**times, reason="INC-1", author="me"))
+    return record
 
 
 def times(sealed, factors, arm=None):
@@ -102,7 +102,7 @@ def test_hours_chosen_afterwards_must_not_carry_the_verdict():
 
 def test_the_rest_of_a_hold_still_counts():
     plan = experiment(pairs=168, coin="mixed", settles_within_us=None)
-    held = plan.design.round_starts[1] // 2 + 3
+    held = list(plan.design.rounds())[1].start // 2 + 3
     sound = seals(plan, requests=20)
     found = results(Panel.of(times(sound, {held: 30, held + 1: 20})), aside((held, held + 2), plan=plan))
     assert found.verdict == "better"
@@ -114,11 +114,11 @@ def test_the_rest_of_a_hold_still_counts():
 
 def test_whole_pairs_limits_and_retries():
     new = SetAside(from_us=3 * HOUR_US + 1, to_us=4 * HOUR_US + 1, reason="x", created_us=0, author="")
-    history, change = changes.set_aside(aside(), new)
+    record, change = changes.set_aside(aside(), new)
     assert msgspec.structs.astuple(change) == (2, 5, 2 * HOUR_US, 6 * HOUR_US)
-    assert changes.set_aside(history, new)[0] is history
-    assert decode_history(history.encode()) == history
-    assert changes.end_by_restore(history, {}, 10**15).set_asides == (new,)
+    assert changes.set_aside(record, new)[0] is record
+    assert decode_record(record.encode()) == record
+    assert changes.end_by_restore(record, {}, 10**15).set_asides == (new,)
     for stretches, words in (
         ([(0, 3), (9, 11)], "The limit is 4"),
         ([(0, 1), (2, 3), (4, 5), (6, 7)], "already has 3"),
@@ -128,18 +128,18 @@ def test_whole_pairs_limits_and_retries():
         with pytest.raises(InputError, match=words):
             aside(*stretches)
     with pytest.raises(InputError, match="say what happened"):
-        changes.set_aside(history, replace(new, reason=" "))
+        changes.set_aside(record, replace(new, reason=" "))
 
 
 def test_edits_of_the_duration_do_not_get_round_the_limit():
-    def edit(history, pairs, at_block):
+    def edit(record, pairs, at_block):
         plan = replace(PLAN, blocks=2 * pairs)
-        return changes.edit({PLAN.name: history}, plan, PLAN.start_of(at_block), "me", "")[0]
+        return changes.edit({PLAN.name: record}, plan, PLAN.start_of(at_block), "me", "")[0]
 
     eight = SetAside(from_us=0, to_us=16 * HOUR_US, reason="INC-1", created_us=20 * HOUR_US, author="me")
     with pytest.raises(InputError, match="The limit is 4"):
-        changes.set_aside(edit(History.begin(PLAN), 400, at_block=18), eight)
-    planned_long, _ = changes.set_aside(edit(History.begin(PLAN), 400, at_block=2), eight)
+        changes.set_aside(edit(ExperimentRecord.begin(PLAN), 400, at_block=18), eight)
+    planned_long, _ = changes.set_aside(edit(ExperimentRecord.begin(PLAN), 400, at_block=2), eight)
     with pytest.raises(InputError, match="8 pairs of blocks are set aside"):
         edit(planned_long, 40, at_block=20)
     assert edit(planned_long, 80, at_block=20).experiment.blocks == 160

@@ -174,17 +174,17 @@ def test_a_lost_hour_that_no_clocks_skipped_is_no_change_of_clocks(run, day):
 
 
 def test_german_sums_on_both_sides_of_a_thousand_are_refused(run):
-    def sheet(spell):
+    def sheet(episode):
         cells = np.ndenumerate((990 * SUMS[0] / COUNTS[0] / (SUMS[0].sum() / COUNTS[0].sum())).round())
-        return HEADER + "".join(f"a,{b},{s},{'CT'[ARMS[b]]},50,{spell(each)}\n" for (b, s), each in cells)
+        return HEADER + "".join(f"a,{b},{s},{'CT'[ARMS[b]]},50,{episode(each)}\n" for (b, s), each in cells)
 
     assert "decimal or thousands" in run(sheet(lambda each: f"{each:,.0f}".replace(",", "."))).stderr
     assert run(sheet(lambda each: f"{each / 7:.3f}")).exit_code == 0
     assert run(sheet(lambda each: f"{each / 8:g}")).exit_code == 0
 
 
-def one_cluster(counts, sums, spell):
-    cells = (f"a,{b},{s},{'CT'[ARMS[b]]},{counts},{spell(each)}\n" for (b, s), each in np.ndenumerate(sums))
+def one_cluster(counts, sums, episode):
+    cells = (f"a,{b},{s},{'CT'[ARMS[b]]},{counts},{episode(each)}\n" for (b, s), each in np.ndenumerate(sums))
     return HEADER + "".join(cells)
 
 

@@ -13,7 +13,7 @@ from switchback.analysis.inputs.table import Series
 from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History, SetAside
+from switchback.schedule.versions import ExperimentRecord, SetAside
 from tests.analysis import test_results
 from tests.analysis.fleets import scaled
 from tests.analysis.test_file_lengths import UNDECLARED
@@ -93,10 +93,12 @@ def test_a_silenced_block_could_put_a_tail_quantile_anywhere(primary):
         }
 
     sealed = recorded(plan, draw)
-    assert test_results.answer(sealed, History.begin(plan)).verdict == "better"
+    assert test_results.answer(sealed, ExperimentRecord.begin(plan)).verdict == "better"
     at = PEAK + (not sealed[PEAK].plan.arm)
     sealed[at] = scaled(sealed[at], 0)
-    assert "beyond latency_ms.p99" in " ".join(test_results.answer(sealed, History.begin(plan)).reasons)
+    assert "beyond latency_ms.p99" in " ".join(
+        test_results.answer(sealed, ExperimentRecord.begin(plan)).reasons
+    )
 
 
 def test_harm_among_the_excluded_adds_to_a_guardrails_counted_harm():
@@ -179,11 +181,11 @@ def test_an_outage_that_is_set_aside_is_no_silence():
     arms = np.array([seal.plan.arm for seal in sealed])
     first = int(np.argmax(HOURS - np.maximum.accumulate(np.where(arms, -1, HOURS)) > 40)) // 2 * 2
     sealed[first : first + 10] = [scaled(seal, 0) for seal in sealed[first : first + 10]]
-    history = structs.replace(History.begin(plan), horizon=plan.blocks)
-    assert test_results.answer(sealed, history).verdict == "withheld"
+    record = structs.replace(ExperimentRecord.begin(plan), horizon=plan.blocks)
+    assert test_results.answer(sealed, record).verdict == "withheld"
     span = {"from_us": first * HOUR_US, "to_us": (first + 10) * HOUR_US, "created_us": plan.end_us}
-    history = structs.replace(history, set_asides=(SetAside(**span, reason="", author=""),))
-    assert test_results.answer(sealed, history).verdict == "better"
+    record = structs.replace(record, set_asides=(SetAside(**span, reason="", author=""),))
+    assert test_results.answer(sealed, record).verdict == "better"
 
 
 def with_daily_load(seed, left):
@@ -359,3 +361,13 @@ def test_one_death_at_each_flip_is_seen_beside_one_an_hour():
 
     assert {verdict(seed, 1.0) for seed in range(10)} == {"withheld"}
     assert sum(verdict(seed, 0.0) == "better" for seed in range(10)) >= 9
+
+
+def test_counts_of_deaths_come_with_an_uneven_share_of_the_time():
+    def finding(table):
+        checks = analyze(replace(table, deaths=(np.ones(table.schedule.arms.shape),) * 3)).metrics[0].checks
+        return next(check.finding for check in checks if check.name == "deaths")
+
+    in_a_hold = HELD.first(int(stay(1)[0].argmax()) // 2)
+    assert finding(in_a_hold).endswith(f"Treatment had {in_a_hold.schedule.arms.mean():.0%} of the time.")
+    assert finding(World().table(experiment())).endswith("80 under treatment, 80 under control.")

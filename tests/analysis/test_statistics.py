@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_checks import failed
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import World, experiment, keeping, seals, summary
@@ -26,7 +26,7 @@ def drawn(draw, requests=None, **fields):
         metrics = {name: summary(values) for name, values in draw(random, int(seal.plan.arm)).items()}
         confirmed = (requests,) * SLICES if requests else metrics[min(metrics)].slice_counts
         sealed.append(replace(seal, metrics=metrics, confirmed=confirmed))
-    return answer(sealed, History.begin(plan))
+    return answer(sealed, ExperimentRecord.begin(plan))
 
 
 def quantile_of(q, values, **fields):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from switchback.schedule.experiment import Metric
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import experiment, recorded
 
@@ -25,7 +25,7 @@ def judged(metric, values, control, treatment):
         failed = random.random(SHAPE) < (treatment if seal.plan.arm else control)
         return {"latency_ms": random.normal(20 - 3 * seal.plan.arm, 2, SHAPE)} | values(failed)
 
-    return answer(recorded(plan, draw), History.begin(plan))
+    return answer(recorded(plan, draw), ExperimentRecord.begin(plan))
 
 
 @pytest.mark.parametrize("kind", SUCCESSES)

@@ -11,7 +11,7 @@ from switchback.analysis.results import results
 from switchback.ledger.seal import Missing
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import KEPT, SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.worlds import experiment, seals, summary
 
 PLAN = experiment(2, 30, primary="jobs", metrics={"jobs": Metric("lower", series="queued", gauge="sum")})
@@ -35,7 +35,7 @@ def in_bursts(seal, at):
 
 
 def answer(found):
-    return results(Panel.of(found), History.begin(PLAN))
+    return results(Panel.of(found), ExperimentRecord.begin(PLAN))
 
 
 def test_a_queue_that_grows_by_a_third_is_worse_though_it_was_often_empty():
@@ -96,4 +96,4 @@ def test_a_gauge_that_is_gravely_worse_in_treatment_s_washout_does_not_ship(in_w
         )
         for own, its in zip(seals(plan), gauges, strict=True)
     )
-    assert results(Panel.of(both), History.begin(plan)).verdict == verdict
+    assert results(Panel.of(both), ExperimentRecord.begin(plan)).verdict == verdict

@@ -9,7 +9,7 @@ from switchback.analysis.inputs.table import Histograms
 from switchback.ledger.histogram import bucket_bounds
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import experiment, recorded
 
@@ -30,8 +30,24 @@ def test_a_stall_in_one_block_on_control_leaves_a_p99_cleared(stall_ms):
         values[-3:] += stall_ms * (seal.plan.block // 2 == 3 and not seal.plan.arm)
         return {"latency_ms": values, "replicas": random.normal(7 - 3 * seal.plan.arm, 0.1, values.shape)}
 
-    found = answer(recorded(saving, draw, range(24)), History.begin(saving))
+    found = answer(recorded(saving, draw, range(24)), ExperimentRecord.begin(saving))
     assert (found.metrics[-1].guard, found.verdict) == ("safe", "better")
+
+
+@pytest.mark.parametrize(
+    "slow_ms", [0, missed(2000, "Washouts have no histograms, so the mean bounds them.")]
+)
+def test_a_heavy_tail_leaves_an_unchanged_median_within_five_percent(slow_ms):
+    metrics = {"replicas": Metric("lower"), "latency_ms": Metric("lower", (0.5,), margin_percent=5)}
+
+    def draw(random, seal):
+        values = 20 * random.lognormal(0, SIGMA, (SLICES, 100))
+        values += slow_ms * (random.random(values.shape) < 0.005)
+        return {"latency_ms": values, "replicas": random.normal(7 - 3 * seal.plan.arm, 0.1, values.shape)}
+
+    for seed in range(4):
+        saving = experiment(1, 40, seed, coin="staged", primary="replicas", metrics=metrics)
+        assert answer(recorded(saving, draw), ExperimentRecord.begin(saving)).metrics[-1].guard == "safe"
 
 
 def histograms(values):

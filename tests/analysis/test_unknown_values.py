@@ -10,7 +10,7 @@ from switchback.analysis.results import results
 from switchback.analysis.verdicts.decision import analyze
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.worlds import experiment, seals, summary
 
 REQUESTS = 2000
@@ -23,7 +23,7 @@ def from_a_summary(mean, change):
         count = round(REQUESTS * (1 + change * seal.plan.arm))
         values = np.full((SLICES, count), (mean if seal.plan.arm else 20) * random.normal(1, 0.002))
         found.append(replace(seal, metrics={"ms": summary(values)}, confirmed=(count,) * SLICES))
-    return results(Panel.of(found), History.begin(plan))
+    return results(Panel.of(found), ExperimentRecord.begin(plan))
 
 
 def from_a_file(mean, change):

@@ -5,9 +5,9 @@ from msgspec.structs import replace
 
 from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.results import results
-from switchback.ledger.seal import Doubt, Member, Outlasting, Requests
+from switchback.ledger.seal import Member, Outlasting, Requests, UnconfirmedSpan
 from switchback.schedule.plan import KEPT, SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.stamp import Arm
 from tests.analysis.worlds import experiment, seals
 
@@ -25,14 +25,18 @@ def with_new_process(seal, doubt_until_us=0, excluded=(), **changes):
     fields = {
         "roster": (*seal.roster, SOURCE),
         "outlasting": (),
-        "doubts": (Doubt("cache", plan.start_us, plan.start_us + plan.washout_us + doubt_until_us),),
+        "doubts": (
+            UnconfirmedSpan("cache", plan.start_us, plan.start_us + plan.washout_us + doubt_until_us),
+        ),
         "excluded": {"mixed": in_slice(KEPT.start, 6), "cache_unconfirmed": in_slice(0, 2), **dict(excluded)},
     }
     return replace(seal, **fields | changes)
 
 
 def judged(**changes):
-    found = results(Panel.of(with_new_process(seal, **changes) for seal in seals(PLAN)), History.begin(PLAN))
+    found = results(
+        Panel.of(with_new_process(seal, **changes) for seal in seals(PLAN)), ExperimentRecord.begin(PLAN)
+    )
     return found, next(check for check in found.metrics[0].checks if check.name == "contamination")
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from switchback.analysis.verdicts.decision import analyze
 from switchback.cli.results import show
 from switchback.ledger.seal import Deaths
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.halting.announcements import Announced
 from switchback.server.results.verdicts import judged
 from switchback.wording.verdicts import standing
@@ -35,14 +35,15 @@ def healthy(plan):
 
 
 def test_a_run_with_counted_requests_and_no_deaths_has_no_such_clause():
-    found = answer(healthy(SHORT), History.begin(SHORT))
+    found = answer(healthy(SHORT), ExperimentRecord.begin(SHORT))
     assert (told(found), found.unseen) == ("", ())
 
 
 def test_a_few_hangs_that_nobody_counts_are_within_its_bound():
     sealed, plan = with_traffic(0.02, 0.08, hangs=0.005)
     bound = re.fullmatch(
-        r"requests that hung unseen, up to (.+)% of treatment's\.", told(answer(sealed, History.begin(plan)))
+        r"requests that hung unseen, up to (.+)% of treatment's\.",
+        told(answer(sealed, ExperimentRecord.begin(plan))),
     )
     assert 0.5 <= float(bound[1]) < 3
 
@@ -52,7 +53,7 @@ def test_one_more_death_at_the_same_time_as_dozens_of_others_is_within_its_bound
     sealed = healthy(plan)
     flips = np.diff([seal.plan.arm for seal in sealed], prepend=0) > 0
     deaths = random.poisson(30, len(sealed)) + flips
-    found = answer([*map(dying, sealed, deaths.tolist())], History.begin(plan))
+    found = answer([*map(dying, sealed, deaths.tolist())], ExperimentRecord.begin(plan))
     most, of = re.fullmatch(
         r"that treatment caused up to (\d+) of the (\d+) deaths under it\.", told(found)
     ).groups()
@@ -63,14 +64,16 @@ def test_one_more_death_at_the_same_time_as_dozens_of_others_is_within_its_bound
 def test_a_lone_death_is_told_of_under_treatment(arm, clause):
     sealed = healthy(SHORT)
     one = next(seal for seal in sealed[4:] if seal.plan.arm == arm)
-    assert told(answer([dying(s) if s is one else s for s in sealed], History.begin(SHORT))) == clause
+    assert (
+        told(answer([dying(s) if s is one else s for s in sealed], ExperimentRecord.begin(SHORT))) == clause
+    )
 
 
 def test_a_death_just_before_a_flip_is_counted_as_blocks_has_it_and_told_of():
     sealed = healthy(SHORT)
     at = next(at for at in range(4, 19) if (sealed[at].plan.arm, sealed[at + 1].plan.arm) == (0, 1))
     sealed[at] = dying(sealed[at], 1, sealed[at].plan.end_us - 1000)
-    found = answer(sealed, History.begin(SHORT))
+    found = answer(sealed, ExperimentRecord.begin(SHORT))
     assert told(found) == "that a flip to treatment caused a death at the very end of a block on control."
     (check,) = (each for each in found.metrics[0].checks if each.name == "deaths")
     assert check.finding.startswith("Nodes that crashed or fell silent: 0 under treatment, 1 under control.")
@@ -88,7 +91,7 @@ def test_opposite_arms_hide_harm_through_anything_shared(coin, settles_within_us
 
 def test_blocks_in_which_nobody_watched_for_deaths():
     sealed = [replace(s, deaths=Deaths(0, (), 1)) if s.plan.block < 4 else counted(s) for s in seals(SHORT)]
-    assert "some apps would not have reported a death" in told(answer(sealed, History.begin(SHORT)))
+    assert "some apps would not have reported a death" in told(answer(sealed, ExperimentRecord.begin(SHORT)))
 
 
 def test_a_file_shows_neither_crashes_nor_hangs():
@@ -109,18 +112,23 @@ def test_a_numerator_that_is_renamed_and_then_renamed_back_is_not_within_its_mar
 @pytest.mark.parametrize(("ends_s", "healed"), [(DAY_S, False), (8000, True)])
 def test_lesser_harm_that_outlasts_six_suspended_hours(ends_s, healed):
     plan = experiment(1, 30, hold_us=0, start_us=T0)
-    found = live(PLAIN, incident(600, ends_s, 0.05), 22_400).history.suspensions
+    found = live(PLAIN, incident(600, ends_s, 0.05), 22_400).record.suspensions
     assert found and all(one.until_us for one in found)
-    history = replace(History.begin(plan), suspensions=tuple(replace(one, suspect=False) for one in found))
+    record = replace(
+        ExperimentRecord.begin(plan), suspensions=tuple(replace(one, suspect=False) for one in found)
+    )
     clause = "" if healed else f"lasting damage, since {found[0].why} and that never healed."
-    assert told(answer(healthy(plan), history)) == clause
+    assert told(answer(healthy(plan), record)) == clause
 
 
 def test_the_command_and_the_webhook_say_it_unasked(capsys):
-    found, history = marked_in(range(1, 59)), replace(History.begin(SHORT), webhook="https://example.com")
+    found, record = (
+        marked_in(range(1, 59)),
+        replace(ExperimentRecord.begin(SHORT), webhook="https://example.com"),
+    )
     show(found, as_json=False, detail=False)
     assert told(found) in capsys.readouterr().out.splitlines()[0]
     show(found, as_json=True, detail=False)
     assert len(json.loads(capsys.readouterr().out)["unseen"]) == len(found.unseen) > 1
-    (event,) = Announced().after_results(history, T0, "", *judged(found)[:2], False).undelivered
+    (event,) = Announced().after_results(record, T0, "", *judged(found)[:2], False).undelivered
     assert event.may_ship and told(found) in event.text

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.ledger.seal import Death, Deaths
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_counts import (
     HELD,
     LULL,
@@ -62,7 +62,7 @@ def test_a_job_that_kills_by_the_clock_neither_hides_deaths_at_flips_nor_passes_
 @pytest.mark.parametrize("is_silent", [False, True])
 def test_a_silence_in_a_hold_that_passes_for_one_of_control_s_lulls_is_in_the_first_line(is_silent):
     sealed = under((LULL if is_silent else 1) * lulls_in_control(10, 6, 4))
-    found = answer([replace(counted(seal, 1), format=5) for seal in sealed], History.begin(HELD))
+    found = answer([replace(counted(seal, 1), format=5) for seal in sealed], ExperimentRecord.begin(HELD))
     assert found.verdict == "better" and ("a hang in a hold on treatment" in found.headline) == is_silent
 
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from switchback.ledger.seal import ExcludedSummary, Outlasting, OutlastingSummary, without_later_fields
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.stamp import Arm
 from tests.analysis.test_results import answer
 from tests.analysis.worlds import HOUR_US, experiment, recorded, seals, summary
@@ -46,10 +46,10 @@ def with_suspensions(pairs, gain=3.0, cost=0.0, incidents=(), seed=1, edit=None,
         }
 
     sealed = [suspended(seal) if is_suspended(seal) else seal for seal in recorded(plan, draw)]
-    history = History.begin(plan)
+    record = ExperimentRecord.begin(plan)
     if edit:
-        history = replace(history, horizon=14).extended(replace(plan, **edit), plan.start_of(13))
-    return answer(sealed, history)
+        record = replace(record, horizon=14).extended(replace(plan, **edit), plan.start_of(13))
+    return answer(sealed, record)
 
 
 def test_a_long_suspension_does_not_dilute_harm():
@@ -95,7 +95,7 @@ def test_incidents_that_suspend_treatment_and_stay_in_control_hide_no_harm_to_a_
         return {"latency_ms": random.normal(19 - 3 * seal.plan.arm, 2, SHAPE), "cpu_ms": cpu_ms}
 
     sealed = [suspended(seal) if is_suspended(seal) else seal for seal in recorded(plan, draw)]
-    assert (answer(sealed, History.begin(plan)).verdict == "better") == ships
+    assert (answer(sealed, ExperimentRecord.begin(plan)).verdict == "better") == ships
 
 
 def with_stragglers(latency_ms, error, metrics, requests=2000, arm=1):
@@ -112,7 +112,7 @@ def with_stragglers(latency_ms, error, metrics, requests=2000, arm=1):
     for block in range(1, plan.blocks):
         if sealed[block - 1].plan.arm == arm:
             sealed[block] = replace(sealed[block], excluded={"mixed": counts}, excluded_metrics=totals)
-    return answer(sealed, History.begin(plan))
+    return answer(sealed, ExperimentRecord.begin(plan))
 
 
 @pytest.mark.parametrize(
@@ -169,7 +169,7 @@ def test_requests_that_hang_until_a_flip_are_charged_to_the_arm_that_held_them(a
             sealed[block] = replace(
                 sealed[block], excluded=excluded, excluded_metrics=totals, outlasting=began if told else None
             )
-    assert answer(sealed, History.begin(plan)).verdict == (verdict if told else "withheld")
+    assert answer(sealed, ExperimentRecord.begin(plan)).verdict == (verdict if told else "withheld")
 
 
 def hanging(plan, arms, ends_in=0, ms=None, every=1, told=False):
@@ -192,7 +192,7 @@ def hanging(plan, arms, ends_in=0, ms=None, every=1, told=False):
                 sums = {name: each.slice_sums[0] for name, each in totals.items()}
                 began = outlasting(arm, int(counts[0]), sums)
                 sealed[at] = replace(sealed[at], outlasting=began)
-    found = answer(sealed, History.begin(plan))
+    found = answer(sealed, ExperimentRecord.begin(plan))
     return found.verdict, {c.name for row in found.metrics for c in row.checks if c.status == "failed"}
 
 
@@ -238,7 +238,7 @@ def test_other_exclusions_do_not_hide_slow_stragglers_from_a_quantile(slow, verd
         )
         excluded = {"mixed": ints(own * inside), "expired": ints((100 - own) * inside)}
         sealed[at] = replace(seal, excluded=excluded, excluded_metrics={"latency_ms": totals})
-    assert answer(sealed, History.begin(plan)).verdict == verdict
+    assert answer(sealed, ExperimentRecord.begin(plan)).verdict == verdict
 
 
 def test_harm_that_shows_only_with_suspended_requests_is_not_cleared_by_a_wider_margin():
@@ -297,7 +297,7 @@ def after_cold_starts(metrics, ms, hung, cold, cold_is_mixed=False, under_way=(5
             },
         )
     sealed[:old] = map(without_later_fields, sealed[:old])
-    return answer(sealed, History.begin(plan))
+    return answer(sealed, ExperimentRecord.begin(plan))
 
 
 @pytest.mark.parametrize(
@@ -361,7 +361,7 @@ def test_requests_that_end_blocks_later_are_charged_to_the_arm_that_began_them(r
                 excluded_metrics=dict.fromkeys(("error", "one"), ExcludedSummary(counts, counts)),
                 outlasting=outlasting(arm, 40, {"error": 40, "one": 40}),
             )
-    checks = answer(sealed, History.begin(plan)).metrics[1].checks
+    checks = answer(sealed, ExperimentRecord.begin(plan)).metrics[1].checks
     assert any((check.name, check.status) == ("outlasting", "failed") for check in checks) == charged
 
 

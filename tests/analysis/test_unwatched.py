@@ -9,7 +9,7 @@ from switchback.analysis.inputs.table import Schedule
 from switchback.analysis.verdicts.decision import analyze
 from switchback.ledger.seal import Deaths, Member, Requests
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_counts import SHIPPED, SHORT, counted, outcome
 from tests.analysis.test_results import answer
 from tests.analysis.test_silences import doubts
@@ -23,7 +23,7 @@ SOURCE, AGENT = Member("s" * 32, "app-1", "source"), Member("a" * 32, "agent", "
 @pytest.mark.parametrize("deaths", [None, ONE_UNWATCHED])
 def test_nothing_ships_where_nobody_would_have_reported_a_death(deaths):
     sealed = [replace(seal, deaths=deaths) for seal in seals(SHORT)]
-    found = answer(sealed, History.begin(SHORT))
+    found = answer(sealed, ExperimentRecord.begin(SHORT))
     assert found.headline.endswith("withheld because nobody would have seen a crash in cache-00.")
     assert '"client"' in found.next_steps[0] and outcome(sealed, SHORT) == BLIND
     assert outcome(sealed[:-2], SHORT) == ("undecided", {"unwatched"})
@@ -32,7 +32,7 @@ def test_nothing_ships_where_nobody_would_have_reported_a_death(deaths):
 @pytest.mark.parametrize("series", ["", "took"])
 def test_a_verdict_from_existing_metrics_says_which_deaths_they_hide(series):
     metrics = {name: replace(metric, series=series) for name, metric in SHORT.metrics.items()}
-    found = answer(seals(SHORT), History.begin(replace(SHORT, metrics=metrics)))
+    found = answer(seals(SHORT), ExperimentRecord.begin(replace(SHORT, metrics=metrics)))
     assert found.verdict == "better" and any("death" in each for each in found.caveats) == bool(series)
 
 
@@ -90,7 +90,7 @@ def with_traffic(noise, gain, hangs=0):
 def test_a_verdict_says_so_if_uncounted_hangs_could_explain_its_gain(noise, gain, says):
     sealed, plan = with_traffic(noise, gain)
     for each, expected in ((sealed, says), ([*map(counted, sealed)], False)):
-        found = answer(each, History.begin(plan))
+        found = answer(each, ExperimentRecord.begin(plan))
         assert found.verdict == "better" and ("hung unseen" in " ".join(found.reasons)) == expected
 
 

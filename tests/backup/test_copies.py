@@ -58,10 +58,10 @@ async def test_a_running_install_that_nobody_changes_copies_only_its_heads_once_
     world, experiment = await running(1)
     await world.users.write("edit", replace(experiment, blocks=600))
     await asyncio.sleep(1)
-    horizon = world.histories()[0].horizon
+    horizon = world.records()[0].horizon
     stored.clear()
     await asyncio.sleep(150)
-    assert world.histories()[0].horizon > horizon
+    assert world.records()[0].horizon > horizon
     assert [copy.period is not None for copy in stored] == [True]
 
 
@@ -108,10 +108,10 @@ async def test_what_a_rollback_lost_stays_lost_though_the_packs_kept_it_as_a_buc
         equip(machine)
     await world.started()
     await asyncio.sleep(20)
-    (before,) = world.histories()
+    (before,) = world.records()
     granted = world.nodes[0].stream.link.grant.revision
     await rebuilt(world, 0)
     await asyncio.sleep(20)
     assert before.halt_reason == ROLLED_BACK and before.gaps
-    assert [replace(each, horizon=0) for each in world.histories()] == [replace(before, horizon=0)]
+    assert [replace(each, horizon=0) for each in world.records()] == [replace(before, horizon=0)]
     assert world.nodes[0].stream.link.grant.revision > granted

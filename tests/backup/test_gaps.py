@@ -9,17 +9,19 @@ from switchback.analysis.results import sealed_everywhere
 from switchback.errors import InputError
 from switchback.schedule import changes
 from switchback.schedule.grants import Schedule
-from switchback.schedule.versions import decode_history
+from switchback.schedule.versions import decode_record
 from switchback.server.halting.announcements import Announced
+from switchback.server.halting.unconfirmed import exposures
 from switchback.server.results import halted
-from switchback.server.results.exposure import exposures
-from tests.backup.test_epoch import BLOCK_US, T0, history
+from tests.backup.test_epoch import BLOCK_US, T0, new_record
 
 RESTORED_US, LATER_US = T0 + 100 * BLOCK_US, T0 + 200 * BLOCK_US + 1
 
 
 def stopped(blocks=1000):
-    return changes.end_by_restore(replace(history(blocks=blocks), horizon=60), {"a": 9, "b": 12}, RESTORED_US)
+    return changes.end_by_restore(
+        replace(new_record(blocks=blocks), horizon=60), {"a": 9, "b": 12}, RESTORED_US
+    )
 
 
 def resumed(before, now_us=LATER_US):
@@ -28,7 +30,7 @@ def resumed(before, now_us=LATER_US):
 
 def test_the_blocks_of_the_gap_are_never_planned_again():
     after = resumed(stopped())
-    assert decode_history(after.encode()) == after == resumed(after) and after.state(LATER_US) == "running"
+    assert decode_record(after.encode()) == after == resumed(after) and after.state(LATER_US) == "running"
     assert (after.lost_in("a"), after.lost_in("b")) == (((9, 202),), ((12, 202),))
     assert [plan.block for plan in Schedule(after).plans("a", 8, T0 + 203 * BLOCK_US)] == [8, 202, 203]
     assert Schedule(after).grant("a", LATER_US).expires_us > LATER_US
@@ -48,7 +50,7 @@ def test_it_waits_for_the_old_leases_and_needs_a_pair_to_run():
 
 
 def test_a_halt_is_final_whether_it_came_before_the_restore_or_after():
-    before = changes.halt(replace(history(blocks=1000), horizon=60), T0 + 13 * BLOCK_US, "me")
+    before = changes.halt(replace(new_record(blocks=1000), horizon=60), T0 + 13 * BLOCK_US, "me")
     after = changes.halt(stopped(), RESTORED_US + 1, "me")
     assert Schedule(after).grant("a", RESTORED_US).halted
     for each in changes.end_by_restore(before, {"a": 9, "b": 12}, RESTORED_US), after:
@@ -59,7 +61,7 @@ def test_a_halt_is_final_whether_it_came_before_the_restore_or_after():
 def test_status_advises_no_halt_of_a_run_that_could_be_resumed(monkeypatch):
     monkeypatch.setattr(halted, "exposures_of", lambda *_: [Mock(text="A cache has not confirmed control.")])
     for_good = replace(stopped(), loss=replace(stopped().loss, halted_us=RESTORED_US))
-    catalog = Mock(histories={"e": stopped(), "f": for_good}, now=lambda: Mock(middle_us=RESTORED_US))
+    catalog = Mock(records={"e": stopped(), "f": for_good}, now=lambda: Mock(middle_us=RESTORED_US))
     assert [concern.command for concern in halted.of_halts(catalog, [])] == ["", "switchback halt f"]
 
 

@@ -14,7 +14,7 @@ from switchback.deploy.remote import fetch
 from switchback.metadata import audit_trail
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.changes import end_by_restore
-from switchback.schedule.versions import decode_history
+from switchback.schedule.versions import decode_record
 from switchback.wording.edits import describe_version
 from switchback.wording.states import standing
 from tests.fleet.test_live import create
@@ -120,12 +120,12 @@ async def test_a_mark_never_shows_the_token_in_a_sources_name(tmp_path):
     ],
 )
 def test_a_restore_denies_only_what_no_node_can_have_run(restored_s, ending):
-    history = end_by_restore(logs.history(), {}, logs.T0 + restored_s * logs.S)
-    assert describe_version(history, history.versions[0]).endswith(ending)
+    record = end_by_restore(logs.new_record(), {}, logs.T0 + restored_s * logs.S)
+    assert describe_version(record, record.versions[0]).endswith(ending)
 
 
 def test_a_restore_says_on_what_the_end_of_treatment_rests():
-    ended = SimpleNamespace(name="e", loss=end_by_restore(logs.history(), {}, logs.T0 + 10 * logs.S).loss)
+    ended = SimpleNamespace(name="e", loss=end_by_restore(logs.new_record(), {}, logs.T0 + 10 * logs.S).loss)
     assert "unless an edit after the backup lengthened the lease" in standing(ended, "restored")
 
 
@@ -134,5 +134,5 @@ def test_a_backup_has_no_webhook(one_server, cli, tmp_path):
     edit = {"experiment": experiment, "webhook": "https://hooks.invalid/secret"}
     assert Client().post("/v1/experiments/eviction/edit", edit)["webhook_changed"]
     cli("backup", tmp_path / "backup")
-    saved = decode_history(BackupFolder(tmp_path / "backup").load().snapshot.entries["experiments/eviction"])
+    saved = decode_record(BackupFolder(tmp_path / "backup").load().snapshot.entries["experiments/eviction"])
     assert (saved.experiment.seed, saved.webhook) == (experiment.seed, "")

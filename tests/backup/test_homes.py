@@ -86,16 +86,16 @@ async def test_the_seals_of_a_destroyed_home_stay_and_its_run_goes_on(monkeypatc
     await asyncio.sleep(6)
     await server.process.spawn(server.core.catalog.resume("alpha"))
     await asyncio.sleep(42)
-    (history,), seals = world.histories(), await read_seals(world)
+    (record,), seals = world.records(), await read_seals(world)
     assert ("a", 5) in published and {place: seals.get(place) for place in published} == published
-    assert seals.keys() == {(c, block) for c in "ab" for block in range(60) if not history.is_lost(c, block)}
+    assert seals.keys() == {(c, block) for c in "ab" for block in range(60) if not record.is_lost(c, block)}
     assert ("a", 59) in seals
 
     async def scanned():
         _, heads = await read_cluster_heads(server.meta, "a")
         expiry = policy_in(await server.meta.transact(read=[RETENTION])).expiry
         digests = {block: seal.digest() for (cluster, block), seal in seals.items() if cluster == "a"}
-        scan = Scan("audit", history, "a", heads[""], 0, digests, {}, expiry)
+        scan = Scan("audit", record, "a", heads[""], 0, digests, {}, expiry)
         return [[event async for event in kind(server.store, scan)][-1] for kind in (audit, export)]
 
     audited, exported = await server.process.spawn(scanned())

@@ -75,9 +75,9 @@ async def test_the_checker_sees_the_commits_that_a_rebuild_drops():
 async def test_accepting_a_loss_that_the_rebuild_cannot_see_keeps_published_blocks_from_sealing_again():
     world, published = await rolled_back_and_rebuilt(accept_loss=True)
     await asyncio.sleep(50)
-    (history,), seals = world.histories(), await read_seals(world)
+    (record,), seals = world.records(), await read_seals(world)
     assert all(seals.get(place, seal) == seal for place, seal in published.items())
-    assert (gone := published.keys() - seals.keys()) and all(history.is_lost(*place) for place in gone)
+    assert (gone := published.keys() - seals.keys()) and all(record.is_lost(*place) for place in gone)
 
 
 @simulated
@@ -114,7 +114,7 @@ async def test_sound_blocks_are_exported_though_the_newest_chapter_is_lost(monke
     async def exported(store, head):
         expiry = policy_in(await server.meta.transact(read=[RETENTION])).expiry
         digests = {block: seal.digest() for (_, block), seal in seals.items()}
-        scan = Scan("export", world.histories()[0], "a", head, 0, digests, {}, expiry, end_block=len(seals))
+        scan = Scan("export", world.records()[0], "a", head, 0, digests, {}, expiry, end_block=len(seals))
         return [event async for event in export(store, scan)][-1]
 
     monkeypatch.setattr(chain, "CHAPTER_SEGMENTS", 5)

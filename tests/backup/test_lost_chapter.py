@@ -43,7 +43,7 @@ async def test_the_blocks_after_it_are_whole_and_those_that_it_cuts_are_named(mo
         log, _ = await load_past_lost_chapter(
             SimpleNamespace(get=get), CLUSTER, head, partial(server.put, "raw")
         )
-        scan = Scan("audit", server.core.catalog.histories["e"], CLUSTER, log.head, 0, digests, {})
+        scan = Scan("audit", server.core.catalog.records["e"], CLUSTER, log.head, 0, digests, {})
         audited = [each async for each in audit(server, scan)][-1]
         assert 0 < first < 8 and {problem.block for problem in audited.problems} == set(range(first))
         with pytest.raises(FormatError, match="its reports say"):

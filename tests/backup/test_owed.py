@@ -24,9 +24,9 @@ def restored(pending, backup_s, restored_s, drives=("pool",), halted=False):
         "cache", CacheReport(state=CacheState(us(0), pending_restore=pending.encode(), agent=7)), [], us(0)
     )
     fields = {"weights": {state.cluster: 1.0}, "control": {"pool": 4}, "treatment": {"pool": 16}}
-    history = create({}, experiment(name="e", start_us=us(0), **fields), us(-60), "", "")[0]
-    assert history.end_us == us(1000)
-    presume(state, [halt(history, us(5), "") if halted else history], us(backup_s), us(restored_s))
+    record = create({}, experiment(name="e", start_us=us(0), **fields), us(-60), "", "")[0]
+    assert record.end_us == us(1000)
+    presume(state, [halt(record, us(5), "") if halted else record], us(backup_s), us(restored_s))
     return msgspec.json.decode(state.targets.state_of("cache").pending_restore or b"{}", type=PendingRestore)
 
 

@@ -1,6 +1,7 @@
 """All servers come back, from older disks or from current ones, and the nodes show which."""
 
 import asyncio
+from contextlib import suppress
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -8,7 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
+from switchback.errors import UnavailableError
 from switchback.ledger.records import Mark
+from switchback.log.chain import Head
 from switchback.metadata.audit_trail import ACTS
 from switchback.server.catalog.catalog import ROLLED_BACK
 from switchback.server.catalog.restore_state import ROLLBACK, Restoration, Rollback
@@ -20,6 +23,7 @@ from switchback.server.ingest.sealed_again import SealedAgain
 from switchback.server.ingest.step import StepBuilder
 from switchback.server.ingest.views import view_of
 from switchback.server.results.rollback import of_rollback
+from switchback.wire.messages import Answered
 from tests.ledger.driver import Driver
 from tests.simulation.test_give_up import read_seals
 from tests.simulation.test_lossy_rebuilds import rebuilt, running
@@ -60,7 +64,7 @@ either_way = pytest.mark.parametrize("come_back", [restart, rebuild])
 
 
 def history_of(world, name):
-    return next(each for each in world.histories() if each.name == name)
+    return next(each for each in world.records() if each.name == name)
 
 
 def catalog_of(world):
@@ -68,17 +72,17 @@ def catalog_of(world):
 
 
 async def assert_ended_with_no_seal_changed(world, published):
-    (history,), seals = world.histories(), await read_seals(world)
+    (record,), seals = world.records(), await read_seals(world)
     assert [place for place, seal in published.items() if seals.get(place, seal) != seal] == []
-    assert published.keys() - seals.keys() and history.halt_reason == ROLLED_BACK
-    blocks = {(cluster, block) for cluster in history.clusters() for block in range(history.blocks)}
-    assert seals.keys() == {place for place in blocks if not history.is_lost(*place)}
+    assert published.keys() - seals.keys() and record.halt_reason == ROLLED_BACK
+    blocks = {(cluster, block) for cluster in record.clusters() for block in range(record.blocks)}
+    assert seals.keys() == {place for place in blocks if not record.is_lost(*place)}
 
 
 async def assert_ran_to_its_end(world):
-    (history,), seals = world.histories(), await read_seals(world)
+    (record,), seals = world.records(), await read_seals(world)
     assert seals.keys() == {("a", block) for block in range(60)}
-    assert (history.halted_us, history.gaps, world.install.metadata.read(ROLLBACK)) == (None, (), {})
+    assert (record.halted_us, record.gaps, world.install.metadata.read(ROLLBACK)) == (None, (), {})
     return seals
 
 
@@ -188,10 +192,10 @@ async def test_blocks_that_were_sealed_again_before_a_witness_returned_are_named
     published, heal = await rolled_back_unseen(world, 30 + experiment.missing_after_us / SECOND_US)
     heal()
     await asyncio.sleep(60)
-    (history,), seals = world.histories(), await read_seals(world)
+    (record,), seals = world.records(), await read_seals(world)
     changed = [place for place, seal in published.items() if seals.get(place, seal) != seal]
-    assert changed and [place for place in changed if not history.is_lost(*place)] == []
-    assert [place for place in sound if history.is_lost(*place)] == []
+    assert changed and [place for place in changed if not record.is_lost(*place)] == []
+    assert [place for place in sound if record.is_lost(*place)] == []
     assert catalog_of(world).rollback.answered_us == 0
 
 
@@ -219,7 +223,7 @@ async def test_second_seals_are_named_though_fleet_time_resumed_where_the_disks_
     world, _ = await running(1)
     rollback = Rollback(at_us=2**60, experiments=frozenset(["alpha"]), answered_us=2**59)
     server, seals = world.install.machines["s1"].server, await read_seals(world)
-    catalog = Mock(rollback=rollback, histories={"alpha": None}, lose_to_rollback=AsyncMock())
+    catalog = Mock(rollback=rollback, records={"alpha": None}, lose_to_rollback=AsyncMock())
     catalog.settle_rollback = AsyncMock()
     naming = SealedAgain(catalog, server.meta, server.store, lambda: True)
     naming.resumed_us = seals["a", 5].sealed_us - 1
@@ -394,13 +398,31 @@ def test_only_the_streams_that_the_log_had_are_waited_for(returns):
     driver.open(0)
     driver.join("old")
     driver.at(61).send("old", 60)
-    check = RollbackCheck(driver.ledger, catalog, ErrandList(), "")
+    check = RollbackCheck(driver.ledger, None, catalog, ErrandList(), "")
     (block,) = view_of(driver.ledger.state, 0, (), list(check.awaited(0))).waiting
     assert block.streams == ["old"]  # So `status` names it, though it has reported.
     driver.at(70).join("new", born=30)
-    assert check.admits(Mock(stream="new", answered=None, courier=False), 0) and check.holds_seals(0)
+    assert check.admits(Mock(stream="new", answered=None, is_forwarder=False), 0) and check.holds_seals(0)
     if returns:
-        assert check.admits(Mock(stream="old", answered=None, courier=False), 1)
+        assert check.admits(Mock(stream="old", answered=None, is_forwarder=False), 1)
     else:
         driver.apply(Mark("old", gone=True, by="operator"))
     assert not check.holds_seals(0)
+
+
+@pytest.mark.parametrize(("stored_epoch", "is_noted"), [(1, True), (2, False)], ids=["its own", "claimed"])
+@simulated
+async def test_an_owner_that_is_only_behind_its_successor_notes_no_rollback(stored_epoch, is_noted):
+    """A paused owner wakes with an old ledger, and a node calls that its successor has answered since."""
+    catalog, errands = (
+        Mock(rollback=Rollback(), restoration=Restoration(), note_rollback=AsyncMock()),
+        ErrandList(),
+    )
+    check = RollbackCheck(Driver().ledger, Mock(key="head", head=Head(epoch=1)), catalog, errands, "")
+    answered = Answered(6, catalog.restoration.install_epoch, 9, b"")
+    assert not check.admits(Mock(stream="s", role="app", answered=answered), 0)
+    stored = Mock(entries={"head": Mock(value=msgspec.msgpack.encode(Head(epoch=stored_epoch)))})
+    (errand,) = errands.take()
+    with suppress(UnavailableError):
+        await errand.work(Mock(meta=Mock(transact=AsyncMock(return_value=stored))))
+    assert catalog.note_rollback.called == is_noted

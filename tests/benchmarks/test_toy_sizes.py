@@ -19,6 +19,7 @@ TOYS = {
     "audit": "--seconds 60 --clusters 1 --export",
     "backup_growth": "--commits 200 --links 20 --clusters 2",
     "backup": "--servers 1 --megabytes 0.1 --rate 10000 --block 2 --clusters 2",
+    "catch_up": "--processes 1 --nodes 3 --hot 1 --rows 300 --batches 3 --cut-s 1",
     "central": "--clusters 2 --series 300 --rate 300 --scrape 3 --within 9 --seconds 14",
     "clickhouse": f"{LOAD} --settle 1",
     "etcd_soak": "--rounds 1",
@@ -38,6 +39,8 @@ TOYS = {
     "ledger": "--nodes 2 --rows 10",
     "log_walk": "--chapters 20",
     "main_job": "--clusters 2 --nodes 4 --rate 1000 --seconds 5 --block 2 --cache-keys 1000 --no-kill",
+    "owner_cost": "--experiments 1 3 --shards 1 --streams 2 --rows 2000 --block 20",
+    "middleware": "--experiments 2 --rounds 1",
     "quiet_reads": "--clusters 10 --seconds 2",
     "regions": "--servers 3 --clusters 3 --nodes 21 --rate 2000 --ramp 1 --seconds 4 --block 2 --stall 60",
     "relay": "--seconds 0.5 --block 2",
@@ -47,7 +50,9 @@ TOYS = {
     "sdk": "--seconds 0.2 lone",
     "segments": "--megabytes-per-s 0.1 --seconds 1",
     "series": "--seconds 10 --only 'scrape 1 x'",
+    "shapes": f"slice {LOAD} --experiments 2 --halts 2 --lead 5 --server-processes 2",
     "short_lived": "--seconds 1",
+    "starved": f"{LOAD} --at 1 --lasts 2 --after 1 --hogs 0",
     "stored_bytes": "--kind precision --servers 1 --nodes 2 --seconds 1",
     "stores": f"{LOAD} --settle 1 --rounds 1 --s3-only",
     "suspensions": "meltdown --seconds 0",
@@ -87,7 +92,7 @@ def test_it_runs(name):
 
 
 def test_the_agents_benchmark_runs(one_server):
-    assert "WSGI middleware" in run("agent", "--experiments", 1, "--share", 0.01)
+    assert "through OpenFeature" in run("agent", "--experiments", 1, "--share", 0.01)
 
 
 def test_the_rig_for_separate_machines_runs_across_a_long_blocks_end(three_servers, tmp_path):

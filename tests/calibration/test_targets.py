@@ -2,6 +2,8 @@
 
 import dataclasses
 import math
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -9,11 +11,12 @@ import pytest
 
 from switchback.schedule.assignment import DEFAULT_HOLD_US
 from verification.calibration import changes
-from verification.calibration.harness import Case
+from verification.calibration.harness import Case, Mapper
 from verification.calibration.library import Library
 from verification.calibration.suites import (
     caches,
     coverage,
+    labels,
     launch,
     looks,
     loss,
@@ -45,8 +48,13 @@ QUICK = [
     (launch.misleading("hourly-job", clusters=4, lengths=(60, 30)), 40),
     (launch.misleading("slight-shared-autoscaler", clusters=4, lengths=(60, 30), days=7), 40),
     (launch.leak("steady", clusters=4), 40),
-    *((neighbours.case("nothing", neighbours.Company(n, n, 0)), seeds) for n, seeds in ((1, 40), (10, 20))),
+    *(
+        (neighbours.case("nothing", neighbours.Company(n, n, 0, by_design=by_design)), seeds)
+        for n, seeds in ((1, 40), (10, 20))
+        for by_design in (True, False)
+    ),
     (peak.case(40), 40),
+    *((case, 100) for case in labels.CASES if case.name == "labels/error/1c-60/30-2d"),
     *((statistics.nothing(world, declared=True), 30) for world in ("ratio-with-a-scan", "ratio-of-batches")),
     (statistics.nothing("p90-cluster-removed"), 20),
     (statistics.few_checkouts(500, declared=True), 40),
@@ -59,13 +67,13 @@ QUICK = [
 ]
 
 
-def assert_on_target(case: Case, seeds: int) -> None:
+def assert_on_target(case: Case, seeds: int, mapper: Mapper = map) -> None:
     runs = seeds * (power.RUNS_A_PLAN if case.name.startswith("power/") else 1)
 
     def slack(bound: float) -> float:
         return STANDARD_ERRORS * math.sqrt(bound * (1 - bound) / runs)
 
-    targets = [figure for figure in case.figures(range(seeds)) if figure.outcome != "info"]
+    targets = [figure for figure in case.figures(range(seeds), mapper) if figure.outcome != "info"]
     assert targets
     for figure in targets:
         assert figure.least is None or figure.value >= figure.least - slack(figure.least), figure
@@ -74,7 +82,9 @@ def assert_on_target(case: Case, seeds: int) -> None:
 
 @pytest.mark.parametrize(("case", "seeds"), QUICK, ids=[case.name for case, _ in QUICK])
 def test_a_case_meets_its_targets(case: Case, seeds: int) -> None:
-    assert_on_target(case, seeds)
+    """One plan takes up to half a minute, so their seeds are shared out."""
+    with ProcessPoolExecutor(3, multiprocessing.get_context("spawn")) as processes:
+        assert_on_target(case, seeds, processes.map if case.name.startswith("power/") else map)
 
 
 def test_a_small_gain_is_found_as_often_as_the_manual_says() -> None:

@@ -128,7 +128,7 @@ def test_rotation_ends_trust_in_the_old_secrets(three_servers: Install, cli: Cli
     assert list(read(install, "s3")) == ["kept"]
 
 
-def test_seats_move_when_a_running_install_gains_zones(three_servers: Install, cli: Cli) -> None:
+def test_etcd_members_move_when_a_running_install_gains_zones(three_servers: Install, cli: Cli) -> None:
     install = three_servers
     write(install, "s1", ["kept"])
     install.up(zones=["a"])
@@ -159,7 +159,7 @@ def test_two_dead_servers_are_removed_in_turn(install: Install, cli: Cli) -> Non
     assert list(read(install, "s3")) == ["kept", "later"]
 
 
-def test_seats_move_when_a_stopped_install_gains_zones(three_servers: Install) -> None:
+def test_etcd_members_move_when_a_stopped_install_gains_zones(three_servers: Install) -> None:
     """Two of the three old members start from bundles that have no seat for them."""
     install = three_servers
     write(install, "s1", ["kept"])
@@ -192,7 +192,7 @@ def test_a_running_server_is_removed_only_once_the_last_one_s_copies_are_made_up
     assert [copies_left[name] >= 2 for name in leaving] == [True, True]
 
 
-def test_running_servers_with_every_copy_and_every_seat_are_removed_together(three_servers, cli):
+def test_running_servers_with_every_copy_and_every_etcd_member_are_removed_together(three_servers, cli):
     install = three_servers
     node = switchback.connect("k", spool_dir=install.folder / "spool")
     node.begin().record(x=1.0)
@@ -204,7 +204,7 @@ def test_running_servers_with_every_copy_and_every_seat_are_removed_together(thr
     assert list(read(install, "s6")) == ["kept"]
 
 
-def test_a_zone_is_lost_while_one_of_its_seats_moves(install, cli):
+def test_a_zone_is_lost_while_one_of_its_etcd_members_moves(install, cli):
     """s2 keeps its seat until it restarts, so zone a has two of four."""
 
     def can_bear():

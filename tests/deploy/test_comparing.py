@@ -43,8 +43,8 @@ class Members:
     async def leads(self, member):
         return member == self.leader
 
-    async def hand_lead(self, leader, heir):
-        self.leader = heir
+    async def hand_lead(self, leader, successor):
+        self.leader = successor
 
     async def replaced(self, is_unlike=differs):
         return [me for me in self.keys if await is_unlike(self, me, [m for m in self.keys if m != me])]

@@ -15,7 +15,7 @@ from click.testing import CliRunner
 from switchback.cli import maintain
 from switchback.deploy import faults, readiness, removal, spare
 from switchback.deploy.etcd import guard, recovery
-from switchback.deploy.etcd.admin import Seat
+from switchback.deploy.etcd.admin import EtcdMember
 from switchback.deploy.etcd.start_order import Report, obstacle
 from switchback.deploy.etcd.wal import Disk
 from switchback.deploy.install import Install
@@ -159,7 +159,7 @@ def test_the_hook_lets_a_server_stop_whose_bundle_has_a_new_token(servers, tmp_p
     assert spare.await_spare(bundle) is None
 
 
-def test_a_seat_that_a_removal_left_free_fails_wait_and_is_dealt_by_a_repeat(servers, monkeypatch):
+def test_an_etcd_member_that_a_removal_left_free_fails_wait_and_is_dealt_by_a_repeat(servers, monkeypatch):
     install, staying = servers.install, [server for server in servers.all if server.name != "c"]
     left = msgspec.structs.replace(install.manifest().with_servers(staying, down=["d"]), removed=("c",))
     left.save(install.folder)
@@ -171,30 +171,35 @@ def test_a_seat_that_a_removal_left_free_fails_wait_and_is_dealt_by_a_repeat(ser
     assert [member.name for member in removal.remove(install, ["c"], print).members] == ["a", "b", "d"]
 
 
-def test_while_a_seat_is_free_the_hook_holds_the_voters_and_no_other(servers):
+def test_while_an_etcd_member_is_free_the_hook_holds_the_voters_and_no_other(servers):
     servers.all, servers.voters = [server for server in servers.all if server.name != "c"], "ab"
     with pytest.raises(StillWaitingError):
         spare.await_spare(servers.install.bundle("a"))
     assert spare.await_spare(servers.install.bundle("d")) is None
 
 
-def test_a_server_with_no_seat_gives_up_any_that_is_made_for_it_and_deletes_only_its_own_folders(
+def test_a_server_with_no_etcd_member_gives_up_any_that_is_made_for_it_and_deletes_only_its_own_folders(
     servers, tmp_path
 ):
     @simulated
     async def run():
-        admin = AsyncMock(**{"seats.return_value": seats, "call.side_effect": lambda *_, **__: seats.clear()})
+        admin = AsyncMock(
+            **{
+                "etcd_members.return_value": etcd_members,
+                "call.side_effect": lambda *_, **__: etcd_members.clear(),
+            }
+        )
         leaving = asyncio.create_task(Launcher(servers.install.bundle("d"), tmp_path, "")._leave_etcd(admin))
         await asyncio.sleep(60)
-        seats.append(Seat(4, servers.all[3].etcd_peer_url, used=False, marker="unix://vacant:0"))
+        etcd_members.append(EtcdMember(4, servers.all[3].etcd_peer_url, used=False, marker="unix://vacant:0"))
         await asyncio.sleep(10)
         leaving.cancel()
 
-    seats = []
+    etcd_members = []
     for name in "etcd.old", "etcd-backup":
         (tmp_path / name).mkdir()
     run()
-    assert not seats and [folder.name for folder in tmp_path.glob("etcd*")] == ["etcd-backup"]
+    assert not etcd_members and [folder.name for folder in tmp_path.glob("etcd*")] == ["etcd-backup"]
 
 
 def test_recover_refuses_to_leave_out_the_only_fresh_log(servers, monkeypatch):
@@ -248,10 +253,8 @@ def test_wait_calls_no_install_whole_beside_a_damaged_etcd_member(servers, monke
     readiness.wait_whole(servers.install, 0, print, quick=True)
 
 
-@pytest.mark.parametrize("answer, is_full", [("507 no room", True), ("404 Not Found", False)])
-def test_a_server_with_a_bucket_needs_room_too_unless_its_release_does_not(
-    servers, monkeypatch, answer, is_full
-):
+@pytest.mark.parametrize("answer", ["507 no room", "404 Not Found"])
+def test_a_server_with_a_bucket_needs_room_too(servers, monkeypatch, answer):
     def fetch(tls, url, *more, **named):
         if "probe?server=c&" in url:
             raise UnavailableError(f"{url} answered {answer}")
@@ -259,7 +262,7 @@ def test_a_server_with_a_bucket_needs_room_too_unless_its_release_does_not(
 
     monkeypatch.setattr(faults, "fetch", fetch)
     msgspec.structs.replace(servers.install.manifest(), s3=BUCKET).save(servers.install.folder)
-    assert list(faults.faults(servers.install.bundle("a"), servers.all)) == ["c"] * is_full
+    assert list(faults.faults(servers.install.bundle("a"), servers.all)) == ["c"]
 
 
 @pytest.mark.parametrize("call", ["iterdir", "open"])

@@ -9,8 +9,8 @@ from functools import partial
 import pytest
 
 from switchback.deploy.etcd.admin import EtcdAdmin
-from switchback.deploy.etcd.history import history_of, note_history, why_foreign
-from switchback.deploy.etcd.landmarks import Landmarks, read_landmarks
+from switchback.deploy.etcd.cluster_ids import etcd_cluster_id_of, note_etcd_cluster_id, why_foreign
+from switchback.deploy.etcd.epoch_markers import EpochMarkers, read_epoch_markers
 from switchback.deploy.etcd.start_order import Report, founding_token, obstacle
 from switchback.deploy.etcd.wal import Disk, read_disk
 from switchback.http_client.pooled import HttpClient
@@ -64,7 +64,7 @@ def test_disks_of_another_history_are_mounted_one_at_a_time(install, cli):
     install.up()
 
 
-def test_a_server_with_no_seat_stays_out_too_until_it_is_emptied(install):
+def test_a_server_with_no_etcd_member_stays_out_too_until_it_is_emptied(install):
     disks = two_histories(install, (*NAMES, "s4"))
     assert not install.manifest().server("s4").etcd
     for name in "s4", "s3":
@@ -77,7 +77,10 @@ def test_a_server_with_no_seat_stays_out_too_until_it_is_emptied(install):
 
 @pytest.mark.parametrize("excused", [None, ()])
 def test_nobody_starts_among_two_histories(excused):
-    real, empty = Report(disk=Disk(1, (2, 50)), history=7), Report(disk=Disk(1, (9, 2000)), history=8)
+    real, empty = (
+        Report(disk=Disk(1, (2, 50)), etcd_cluster_id=7),
+        Report(disk=Disk(1, (9, 2000)), etcd_cluster_id=8),
+    )
     for me in "abc":
         reason = obstacle(me, {"a": real, "b": real, "c": empty}, "abc", None, excused)
         assert "(one on a, b; another on c)" in reason
@@ -85,9 +88,9 @@ def test_nobody_starts_among_two_histories(excused):
 
 
 def test_no_history_is_founded_on_a_folder_that_has_one(tmp_path):
-    assert history_of(tmp_path, Disk(1, (1, 3), cluster_id=8)) == 0
-    note_history(tmp_path, 7)
-    reports = {"a": Report(), "b": Report(), "c": Report(history=history_of(tmp_path, None))}
+    assert etcd_cluster_id_of(tmp_path, Disk(1, (1, 3), cluster_id=8)) == 0
+    note_etcd_cluster_id(tmp_path, 7)
+    reports = {"a": Report(), "b": Report(), "c": Report(etcd_cluster_id=etcd_cluster_id_of(tmp_path, None))}
     assert "which c once had" in obstacle("a", reports, "abc", None)
 
 
@@ -138,10 +141,10 @@ def test_a_log_of_the_last_release_that_is_ahead_of_the_quorum_stays_out(install
 
 def founded_by_the_last_release(install, *restorations):
     """The data folders of one history for each. All have the same ids, and each holds its own number."""
-    bare, histories = BareEtcd(install), []
+    bare, etcd_cluster_ids = BareEtcd(install), []
 
     def has_opened(name):
-        return read_landmarks(install.data(name)) is not None
+        return read_epoch_markers(install.data(name)) is not None
 
     for number, restoration in enumerate(restorations):
         bare.start(*NAMES, new=True)
@@ -151,15 +154,15 @@ def founded_by_the_last_release(install, *restorations):
         until(partial(call, install, "s1", "kv/txn", **request))
         until(lambda: all(map(has_opened, NAMES)))
         bare.kill(*NAMES)
-        histories.append({name: install.folder / str(number) / name for name in NAMES})
-        for name, folder in histories[-1].items():
+        etcd_cluster_ids.append({name: install.folder / str(number) / name for name in NAMES})
+        for name, folder in etcd_cluster_ids[-1].items():
             shutil.move(install.data(name), folder / "etcd")
-    return histories
+    return etcd_cluster_ids
 
 
 def start_on(install, *disks):
-    for name, history in zip(NAMES, disks, strict=True):
-        history[name].rename(install.data(name))
+    for name, etcd_cluster_id in zip(NAMES, disks, strict=True):
+        etcd_cluster_id[name].rename(install.data(name))
         install.start(name)
 
 
@@ -195,8 +198,8 @@ def test_a_disk_that_recover_left_out_does_not_lead_at_the_next_restart(install,
         statuses = {name: call(install, name, "maintenance/status") for name in NAMES}
         ids = {name: status["header"]["member_id"] for name, status in statuses.items()}
         for name in (name for name in NAMES if statuses[name].get("leader") == ids[name]):
-            heir = ids["s2" if name == "s1" else "s1"]
-            call(install, name, "maintenance/transfer-leadership", targetID=heir)
+            successor = ids["s2" if name == "s1" else "s1"]
+            call(install, name, "maintenance/transfer-leadership", targetID=successor)
         return term("s1")
 
     install.up(3)
@@ -213,7 +216,7 @@ def test_a_disk_that_recover_left_out_does_not_lead_at_the_next_restart(install,
     cli("recover", install.folder)
     write(install, "s2", ["since"])
     until(lambda: not any(waiting(install, name) for name in ("s2", "s3")))
-    until(lambda: read_landmarks(install.data("s3") / "etcd").recovery)
+    until(lambda: read_epoch_markers(install.data("s3") / "etcd").recovery)
     install.down()
 
     for name in NAMES:
@@ -223,32 +226,34 @@ def test_a_disk_that_recover_left_out_does_not_lead_at_the_next_restart(install,
 
 
 def report(position, applied, *logged):
-    return Report(disk=Disk(1, position, landmarks=frozenset(logged)), applied=applied)
+    return Report(disk=Disk(1, position, epoch_markers=frozenset(logged)), applied=applied)
 
 
 @pytest.mark.parametrize(
     "fresher",
-    [report((3, 9), Landmarks(), 5, 7), report((3, 9), Landmarks(4), 5, 7), report((3, 9), None)],
+    [report((3, 9), EpochMarkers(), 5, 7), report((3, 9), EpochMarkers(4), 5, 7), report((3, 9), None)],
     ids=["just opened", "just restored", "unreadable"],
 )
 def test_a_database_that_lags_its_log_is_of_no_other_history(fresher):
-    staler = report((3, 8), Landmarks(5, 7))
-    assert obstacle("a", {"a": fresher, "b": staler, "c": report((2, 1), Landmarks())}, "abc", None) is None
+    staler = report((3, 8), EpochMarkers(5, 7))
+    assert (
+        obstacle("a", {"a": fresher, "b": staler, "c": report((2, 1), EpochMarkers())}, "abc", None) is None
+    )
 
 
 def test_a_damaged_opening_is_no_other_opening(install):
-    (history,) = founded_by_the_last_release(install, OPENED)
-    folder = history["s1"] / "etcd"
-    assert read_landmarks(folder) == Landmarks(OPENED.revisions_before)
+    (etcd_cluster_id,) = founded_by_the_last_release(install, OPENED)
+    folder = etcd_cluster_id["s1"] / "etcd"
+    assert read_epoch_markers(folder) == EpochMarkers(OPENED.revisions_before)
     file = folder / "member/snap/db"
     file.write_bytes(file.read_bytes().replace(b"revisions_before\xcf\x00", b"revisions_before\xcf\x01"))
-    assert read_landmarks(folder) is None
+    assert read_epoch_markers(folder) is None
 
 
 @pytest.mark.parametrize("sector_bytes", [512, 4096])
 def test_an_opening_in_a_lost_sector_is_not_one_from_before_init(install, sector_bytes):
-    (history,) = founded_by_the_last_release(install, OPENED)
-    file = history["s1"] / "etcd/member/snap/db"
+    (etcd_cluster_id,) = founded_by_the_last_release(install, OPENED)
+    file = etcd_cluster_id["s1"] / "etcd/member/snap/db"
     sound = file.read_bytes()
     damaged = bytearray(sound)
     for match in re.finditer(b"/restore\x10", sound):
@@ -257,15 +262,15 @@ def test_an_opening_in_a_lost_sector_is_not_one_from_before_init(install, sector
     at = sound.rindex(f"{PREFIX}{CATALOG}\x10".encode())
     free_page = sound[at : at + len(PREFIX + CATALOG) + 16].ljust(4096, b"\0")
     file.write_bytes(damaged + free_page)
-    assert read_landmarks(history["s1"] / "etcd") is None
+    assert read_epoch_markers(etcd_cluster_id["s1"] / "etcd") is None
 
 
 def test_an_opening_that_a_kill_left_half_written_is_not_one_from_before_init(install):
     """Its first page is in the file, and the tree does not lead there yet."""
-    (history,) = founded_by_the_last_release(install, OPENED)
-    file = history["s1"] / "etcd/member/snap/db"
+    (etcd_cluster_id,) = founded_by_the_last_release(install, OPENED)
+    file = etcd_cluster_id["s1"] / "etcd/member/snap/db"
     sound = file.read_bytes()
     at = sound.rindex(f"{PREFIX}{CATALOG}\x10".encode())
     new_page = sound[at : at + len(PREFIX + CATALOG) + 16].ljust(4096, b"\0")
     file.write_bytes(re.sub(b"/(catalog|restore)\x10", b"/another\x10", sound) + new_page)
-    assert read_landmarks(history["s1"] / "etcd") is None
+    assert read_epoch_markers(etcd_cluster_id["s1"] / "etcd") is None

@@ -7,7 +7,7 @@ import pytest
 from switchback.deploy.bundle import Server
 from switchback.deploy.etcd.leadership import fitter
 from switchback.deploy.etcd.lookout import View
-from switchback.deploy.etcd.vacancy import Vacancies
+from switchback.deploy.etcd.placeholder_members import PlaceholderMembers
 
 QUICK, SLOW = (0.002, 0.003, 0.002), (0.002, 0.7, 0.7)
 
@@ -34,14 +34,14 @@ class Looks:
         ("abcde", {"a": "bc", "d": "bc"}, ""),
     ],
 )
-def test_a_seat_is_vacated_only_if_a_majority_hears_nothing(names, views, vacated, monkeypatch):
+def test_an_etcd_member_is_vacated_only_if_a_majority_hears_nothing(names, views, vacated, monkeypatch):
     members, found = [Server(name=name, host=name, port=7400) for name in names], []
 
     async def vacate(_, member, others):
         found.append(member.name)
 
-    monkeypatch.setattr(Vacancies, "_vacate_seat", vacate)
-    asyncio.run(Vacancies(None, Looks(views), members[0], members).before_stopping())
+    monkeypatch.setattr(PlaceholderMembers, "_make_placeholder", vacate)
+    asyncio.run(PlaceholderMembers(None, Looks(views), members[0], members).before_stopping())
     assert found == list(vacated)
 
 

@@ -19,3 +19,14 @@ def test_a_process_is_found_though_another_had_its_id_at_the_last_look(tmp_path,
         pid, began_s = listed._ident  # Only root can choose an id, so psutil's memory of it is changed.
         listed._ident = pid, began_s - 60
         assert processes.find([bundle]) == {bundle: {psutil.Process(child.pid): "etcd"}}
+
+
+def test_a_process_whose_id_is_reused_while_it_is_read_is_passed_over(tmp_path, monkeypatch):
+    """psutil finds its file gone, and then finds the next process's, so it takes that for a fault."""
+    opened = psutil._common.open_binary
+
+    def open_binary(path):
+        return opened(tmp_path / "gone" if path == "/proc/1/stat" else path)
+
+    monkeypatch.setattr(psutil._common, "open_binary", open_binary)
+    assert processes.find([bundle := Bundle(tmp_path)]) == {bundle: {}}

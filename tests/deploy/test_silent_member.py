@@ -9,7 +9,7 @@ from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
-from switchback.deploy.etcd.vacancy import DEAD_AFTER_S
+from switchback.deploy.etcd.placeholder_members import DEAD_AFTER_S
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
 from verification.harness import etcd, network, sandbox
@@ -63,9 +63,9 @@ def vacate_beside_a_blocked_write(folder):
         sockets = subprocess.check_output([*network.prefix(leader.name), *command]).splitlines()
         return any(int(line.split()[1]) > 30_000 for line in sockets)
 
-    def urls_of_seat():
-        seats = (seat["peerURLs"] for seat in ask(f"{leader.etcd_peer_url}/members"))
-        return next((len(urls) for urls in seats if dead.etcd_peer_url in urls), 0)
+    def urls_of_etcd_member():
+        etcd_members = (etcd_member["peerURLs"] for etcd_member in ask(f"{leader.etcd_peer_url}/members"))
+        return next((len(urls) for urls in etcd_members if dead.etcd_peer_url in urls), 0)
 
     def commit():
         with suppress(UnavailableError):
@@ -83,9 +83,9 @@ def vacate_beside_a_blocked_write(folder):
         etcd.write(servers, leader.name, ["fills the leader's socket"], "x" * 1_000_000)
         commits_s = [time.monotonic()]
         with ThreadPoolExecutor() as pool:
-            committing = pool.submit(until, lambda: commit() and urls_of_seat() == 2)
+            committing = pool.submit(until, lambda: commit() and urls_of_etcd_member() == 2)
             until(is_blocked)
-            until(lambda: urls_of_seat() != 1)
+            until(lambda: urls_of_etcd_member() != 1)
             was_blocked = is_blocked()
             etcd.write(servers, leader.name, ["after the removal"])
             has_waited = was_blocked and not is_blocked()
@@ -93,13 +93,13 @@ def vacate_beside_a_blocked_write(folder):
     return has_waited, max(later - earlier for earlier, later in pairwise(commits_s))
 
 
-def test_etcd_commits_while_a_silent_member_s_seat_is_vacated(tmp_path):
+def test_etcd_commits_while_a_silent_member_s_etcd_member_is_vacated(tmp_path):
     result = sandbox.run("tests.deploy.test_silent_member", tmp_path)
     result.check_returncode()
     assert float(result.stdout) < LONGEST_PAUSE_S
 
 
-def test_etcd_commits_while_a_seat_is_vacated_in_a_container(tmp_path):
+def test_etcd_commits_while_an_etcd_member_is_vacated_in_a_container(tmp_path):
     result = sandbox.run("tests.deploy.test_silent_member", tmp_path, "contained")
     result.check_returncode()
     has_waited_for_the_socket, longest_pause_s = json.loads(result.stdout)

@@ -31,12 +31,12 @@ def test_a_member_that_missed_the_first_start_joins_later(install):
     bare.kill("s1", "s2")
 
 
-def unseat(install, via, seat):
+def unseat(install, via, etcd_member):
     """A try that timed out may have worked."""
 
     def is_gone():
         try:
-            return call(install, via, "cluster/member/remove", ID=seat)
+            return call(install, via, "cluster/member/remove", ID=etcd_member)
         except UnavailableError as error:
             return "member not found" in str(error)
 
@@ -45,9 +45,9 @@ def unseat(install, via, seat):
 
 def lose_a_voter_while_s3_has_no_vote(install):
     """As if s2 died just as s3 was being replaced."""
-    seat = member_id(install, "s3")
+    etcd_member = member_id(install, "s3")
     install.kill("s3")
-    unseat(install, "s1", seat)
+    unseat(install, "s1", etcd_member)
     install.kill("s2")
     install.start("s3")
     until(lambda: "leader" not in call(install, "s1", "maintenance/status") and waiting(install, "s3"))
@@ -55,11 +55,11 @@ def lose_a_voter_while_s3_has_no_vote(install):
 
 def lose_the_only_voter(install):
     """s2 may have committed writes that no other disk has."""
-    seats = member_id(install, "s1"), member_id(install, "s3")
+    etcd_members = member_id(install, "s1"), member_id(install, "s3")
     install.kill("s3")
-    unseat(install, "s2", seats[1])
+    unseat(install, "s2", etcd_members[1])
     signal_role(install, "s1", "launcher", signal.SIGSTOP)
-    unseat(install, "s2", seats[0])
+    unseat(install, "s2", etcd_members[0])
     install.kill("s1", "s2")
     install.start("s1", "s3")
     until(lambda: waiting(install, "s1") and waiting(install, "s3"))
@@ -149,9 +149,9 @@ def test_recover_forms_a_quorum_with_a_member_that_has_no_vote(three_servers, re
 
 
 def test_a_member_that_goes_on_alone_keeps_the_entries_that_it_did_not_know_to_be_committed(three_servers):
-    install, seat = three_servers, member_id(three_servers, "s3")
+    install, etcd_member = three_servers, member_id(three_servers, "s3")
     install.kill("s3")
-    unseat(install, "s1", seat)
+    unseat(install, "s1", etcd_member)
     write(install, "s1", ["acknowledged"])
     files = list(install.data("s1").glob("etcd/member/wal/*.wal"))
 
@@ -194,9 +194,9 @@ def test_recover_forms_a_quorum_of_five_from_two_voters_and_a_member_that_has_no
     install = three_servers
     install.up(5)
     write(install, "s1", ["acknowledged"])
-    seat = member_id(install, "s5")
+    etcd_member = member_id(install, "s5")
     install.kill("s5")
-    unseat(install, "s1", seat)
+    unseat(install, "s1", etcd_member)
     write(install, "s2", ["acknowledged"])
     install.kill("s3", "s4")
     install.start("s5")

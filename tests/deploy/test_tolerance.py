@@ -23,14 +23,14 @@ def servers_in(zones, down=(), **storage):
     ]
 
 
-def said(zones, seats, down=(), **storage):
+def said(zones, etcd_members, down=(), **storage):
     return tolerance_now(
-        servers_in(zones, down, **storage), {f"s{n}": "no answer" * (n in down) for n in seats}
+        servers_in(zones, down, **storage), {f"s{n}": "no answer" * (n in down) for n in etcd_members}
     )
 
 
 @pytest.mark.parametrize(
-    ("zones", "seats", "down", "loss", "words"),
+    ("zones", "etcd_members", "down", "loss", "words"),
     [
         ("-", (), (), "nothing", "one server"),
         ("---", range(3), (), "server", "no zones"),
@@ -55,8 +55,8 @@ def said(zones, seats, down=(), **storage):
         ("abc", range(3), (0, 1), "nothing", "Too few"),
     ],
 )
-def test_by_servers_and_seats(zones, seats, down, loss, words):
-    found = said(zones, seats, down)
+def test_by_servers_and_etcd_members(zones, etcd_members, down, loss, words):
+    found = said(zones, etcd_members, down)
     assert found.loss == loss and words in found.text
 
 
@@ -99,7 +99,7 @@ REGIONS = [f"{region}/{zone}" for zone in "abc" for region in ("ap", "eu", "us")
 
 
 @pytest.mark.parametrize(
-    ("zones", "seats", "down", "homes", "loss", "words"),
+    ("zones", "etcd_members", "down", "homes", "loss", "words"),
     [
         (REGIONS, range(5), (), (), "region", "any one region."),
         (REGIONS, range(5), (8,), (), "region", "any one region."),
@@ -132,6 +132,8 @@ REGIONS = [f"{region}/{zone}" for zone in "abc" for region in ("ap", "eu", "us")
         ),
     ],
 )
-def test_by_regions(zones, seats, down, homes, loss, words):
-    found = tolerance_now(servers_in(zones, down), {f"s{n}": "no answer" * (n in down) for n in seats}, homes)
+def test_by_regions(zones, etcd_members, down, homes, loss, words):
+    found = tolerance_now(
+        servers_in(zones, down), {f"s{n}": "no answer" * (n in down) for n in etcd_members}, homes
+    )
     assert found.loss == loss and words in found.text

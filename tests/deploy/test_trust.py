@@ -1,6 +1,5 @@
 """Changes to what is trusted, and long lists of authorities."""
 
-import asyncio
 import ssl
 import threading
 from contextlib import suppress
@@ -11,9 +10,7 @@ import pytest
 from cryptography.x509 import load_pem_x509_certificate
 
 from switchback.deploy import rotation
-from switchback.deploy.admission import write_admitted
 from switchback.deploy.certificates import issue, issue_for_agents, new_authority
-from switchback.deploy.etcd import guard
 from switchback.deploy.install import Install
 from switchback.deploy.kubernetes import fitted, secrets_of, servers_of
 from switchback.deploy.machines import make_bundles, parse_server
@@ -123,31 +120,10 @@ def test_only_the_install_s_servers_can_open_etcd_or_a_launcher(install, tmp_pat
                 fetch(showing(stranger), url)
 
 
-@pytest.mark.parametrize("is_old", [False, True])
-async def test_a_member_that_still_shows_the_operator_s_certificate_is_let_in(tmp_path, is_old):
-    own, serving = new_authority(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    async with await asyncio.start_server(
-        lambda _, writer: writer.close(), "127.0.0.1", 0, ssl=serving
-    ) as other:
-        port = other.sockets[0].getsockname()[1] - 2
-        servers = [parse_server(f"s{n}=127.0.0.{n}:{port}") for n in (1, 2, 3)]
-        manifest = make_bundles(install := Install(tmp_path), servers, own_authority=own.certificate)
-        shown = issue(own, "127.0.0.1") if is_old else manifest.identities["s1"]
-        (tmp_path / "shown").write_text(shown.certificate + shown.key)
-        serving.load_cert_chain(tmp_path / "shown")
-        await asyncio.to_thread(write_admitted, bundle := install.bundle("s2"))
-    assert bundle.admitted_file.read_text() == manifest.private_authority + own.certificate * is_old
-
-
-async def test_a_member_that_failed_looks_again_for_those_of_an_earlier_release(tmp_path, monkeypatch):
-    make_bundles(install := Install(tmp_path / "prod"), SERVERS)
-    member, looks = guard.Guard(install.bundle(SERVERS[0].name), tmp_path / "etcd", "127.0.0.1", None), []
-    monkeypatch.setattr(guard, "write_admitted", looks.append)
-    monkeypatch.setattr(member, "_quorum_at", lambda _: asyncio.Event().wait())
-    monkeypatch.setattr(member, "_turn", lambda: asyncio.sleep(0, guard.Start()))
-    for member._failures in 0, 1:
-        await member._permission()
-        assert len(looks) == member._failures
+def test_only_the_install_s_own_authority_opens_etcd(tmp_path):
+    manifest = make_bundles(install := Install(tmp_path), SERVERS, own_authority=new_authority().certificate)
+    (bundle := install.bundle(SERVERS[0].name)).write_admitted()
+    assert bundle.admitted_file.read_text() == manifest.private_authority
 
 
 def test_a_server_knows_when_a_certificate_of_your_own_expires(tmp_path):

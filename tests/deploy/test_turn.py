@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import pytest
 
 from switchback.deploy.etcd.commit_note import CommitNote, read_note, write_note
-from switchback.deploy.etcd.landmarks import Landmarks
+from switchback.deploy.etcd.epoch_markers import EpochMarkers
 from switchback.deploy.etcd.start_order import OLDER_COPY, Report, obstacle
 from switchback.deploy.etcd.start_order import Testimony as Said
 from switchback.deploy.etcd.wal import Disk
@@ -81,8 +81,12 @@ def test_a_damaged_disk_is_passed_over_only_if_a_majority_has_data() -> None:
     )
 
 
-def witness(vacancies: int, size: int = 3) -> Report:
-    said = Said(seats=frozenset(range(1, size + 1)), vacancies=vacancies, committed=COMMITTED)
+def unbroken_member(placeholder_members: int, size: int = 3) -> Report:
+    said = Said(
+        etcd_members=frozenset(range(1, size + 1)),
+        placeholder_members=placeholder_members,
+        committed=COMMITTED,
+    )
     return Report(running=True, disk=Disk(2, AHEAD), testimony=said)
 
 
@@ -91,13 +95,17 @@ def test_the_absent_are_passed_over_just_when_no_majority_avoids_the_witnesses(s
     names, majority = "abcde"[:size], size // 2 + 1
     for roles in itertools.product(["witness", "vacant", "absent", "stopped"], repeat=size - 1):
         named = {role: [n for n, r in zip(names[1:], roles, strict=True) if r == role] for role in roles}
-        witnesses, vacant = named.get("witness", []), named.get("vacant", [])
-        if len(witnesses) >= majority or len(vacant) >= majority or not {"vacant", "absent"} & set(roles):
+        unbroken_members, vacant = named.get("witness", []), named.get("vacant", [])
+        if (
+            len(unbroken_members) >= majority
+            or len(vacant) >= majority
+            or not {"vacant", "absent"} & set(roles)
+        ):
             continue
         seen = reports(dict.fromkeys(["a", *named.get("stopped", ())], COMMITTED))
-        seen |= dict.fromkeys(witnesses, witness(len(vacant), size))
+        seen |= dict.fromkeys(unbroken_members, unbroken_member(len(vacant), size))
         could_commit = itertools.combinations(sorted(set(names) - set(vacant)), majority)
-        safe = all(set(quorum) & set(witnesses) for quorum in could_commit)
+        safe = all(set(quorum) & set(unbroken_members) for quorum in could_commit)
         assert (obstacle("a", seen, names, names, vacant=vacant) is None) is safe, roles
 
 
@@ -115,16 +123,16 @@ def test_the_absent_are_passed_over_just_when_no_majority_avoids_the_witnesses(s
 def test_beside_a_witness_only_a_disk_with_all_that_it_knows_committed_starts(
     mine: Report, starts: bool
 ) -> None:
-    assert (obstacle("b", {"a": witness(1), "b": mine}, "abc", "abc", vacant="c") is None) is starts
+    assert (obstacle("b", {"a": unbroken_member(1), "b": mine}, "abc", "abc", vacant="c") is None) is starts
 
 
-def test_a_stale_disk_waits_until_the_member_that_lost_its_seat_has_stopped() -> None:
+def test_a_stale_disk_waits_until_the_member_that_lost_its_etcd_member_has_stopped() -> None:
     logs = {"a": AHEAD, "b": OLD, "c": BEHIND}
     assert "lost its seat" in (obstacle("b", reports(logs, frozenset("ac")), "abc", "abc", vacant="c") or "")
     assert obstacle("b", reports(logs, frozenset("a")), "abc", "abc", vacant="c") is None
 
 
-def test_a_vacant_seat_is_taken_only_in_place_of_an_excused_voter() -> None:
+def test_a_vacant_etcd_member_is_taken_only_in_place_of_an_excused_voter() -> None:
     everyone = reports({"a": AHEAD, "b": OLD, "c": BEHIND}, frozenset("a"))
     assert obstacle("c", everyone, "abc", "abc", vacant="c")
     assert obstacle("c", everyone, "abc", "abc", excused="", vacant="c")
@@ -155,13 +163,13 @@ def test_an_emptied_majority_waits_for_an_operator_s_word():
     assert obstacle("a", seen, "abcde", "abcde", excused=()) is None
 
 
-def test_members_that_have_yet_to_take_their_seats_are_no_emptied_majority():
+def test_members_that_have_yet_to_take_their_etcd_members_are_no_emptied_majority():
     seen = reports({"a": COMMITTED, "b": BEHIND, "c": EMPTY, "d": EMPTY, "e": EMPTY}, frozenset("a"))
     assert obstacle("b", seen, "acde", voters="abc") is None
 
 
-def noting(log, noted=COMMITTED, history=7, **more):
-    return Report(disk=log and Disk(1, log, cluster_id=7), noted=CommitNote(history, noted), **more)
+def noting(log, noted=COMMITTED, etcd_cluster_id=7, **more):
+    return Report(disk=log and Disk(1, log, cluster_id=7), noted=CommitNote(etcd_cluster_id, noted), **more)
 
 
 LOGS = [EMPTY, OLD, BEHIND, COMMITTED]
@@ -180,11 +188,11 @@ def test_older_copies_wait_for_an_operator_s_word_unless_one_log_has_what_was_no
 
 @pytest.mark.parametrize(
     "other",
-    [noting(OLD, AHEAD, history=8), noting(AHEAD, AHEAD, applied=Landmarks(5))],
+    [noting(OLD, AHEAD, etcd_cluster_id=8), noting(AHEAD, AHEAD, applied=EpochMarkers(5))],
     ids=["from before a restore", "left out by recover"],
 )
 def test_a_note_of_what_an_operator_gave_up_stops_nobody(other):
-    seen = dict.fromkeys("ab", noting(COMMITTED, applied=Landmarks(5, recovery=6))) | {"c": other}
+    seen = dict.fromkeys("ab", noting(COMMITTED, applied=EpochMarkers(5, recovery=6))) | {"c": other}
     assert obstacle("a", seen, "abc", None) is None
 
 
@@ -194,7 +202,7 @@ def test_a_note_beside_an_emptied_disk_that_recover_left_out_stops_nobody():
 
 @pytest.mark.parametrize("recovery", [6, 9, None])
 def test_a_note_that_may_be_from_since_the_last_recover_still_counts(recovery):
-    seen = dict.fromkeys("ab", noting(COMMITTED, applied=Landmarks(5, recovery=6)))
+    seen = dict.fromkeys("ab", noting(COMMITTED, applied=EpochMarkers(5, recovery=6)))
     assert (
         obstacle("a", seen | {"c": Report(noted=CommitNote(7, AHEAD, recovery))}, "abc", None) == OLDER_COPY
     )

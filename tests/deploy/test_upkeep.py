@@ -6,12 +6,14 @@ import pytest
 
 from switchback.deploy.bundle import Server
 from switchback.deploy.etcd.admin import EtcdAdmin
+from switchback.deploy.etcd.commit_note import read_note
 from switchback.deploy.etcd.comparing import contents, differs
 from switchback.deploy.etcd.maintenance import EtcdMaintenance
 from switchback.deploy.etcd.program import ETCD_VARIABLE, find_etcd
 from switchback.deploy.install import Install
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
+from switchback.metadata.watched_key import READ_LASTS_S
 from tests.waiting import until
 from verification.harness.etcd import BareEtcd, call, encoded, member_id, read, swap, write
 
@@ -134,3 +136,18 @@ async def test_a_file_that_is_mostly_free_pages_is_shrunk(install: Install) -> N
     await tend(install)
     assert max(sizes(install)) < 500_000
     assert read(install, "s2") == {"kept": "safe"}
+
+
+async def test_every_launcher_s_note_names_a_recovery_long_before_it_would_look_by_itself(install: Install):
+    def notes():
+        return [read_note(install.bundle(name).had_data_file) for name in NAMES]
+
+    install.up(3)
+    until(lambda: all(notes()))
+    first = notes()
+    until(lambda: all(note.position > before.position for note, before in zip(notes(), first, strict=True)))
+    async with HttpClient(install.bundle("s1").tls()) as http:
+        await (admin := EtcdAdmin(http)).mark_recovered(member := install.manifest().members[0])
+        date = await admin.last_recovery(member)
+    assert date > 0
+    until(lambda: [note.recovery for note in notes()] == [date] * 3, READ_LASTS_S / 2)

@@ -8,10 +8,10 @@ from switchback.fleet.report import accounts, rows
 from switchback.fleet.tally import Tally
 from switchback.schedule.candidates import opened
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.stamp import Arm, Stamp, Status
 
-HISTORY = History.begin(
+HISTORY = ExperimentRecord.begin(
     Experiment(
         name="e",
         weights={"a": 1},
@@ -74,12 +74,14 @@ def test_a_request_that_outlives_its_block_keeps_its_stamp():
 
 
 def test_a_candidate_is_recorded_by_its_name():
-    history = History.begin(opened(replace(HISTORY.experiment, candidates={"arc": {}, "lfu": {}}, blocks=18)))
+    record = ExperimentRecord.begin(
+        opened(replace(HISTORY.experiment, candidates={"arc": {}, "lfu": {}}, blocks=18))
+    )
     tally = Tally()
-    tally.learn([history])
+    tally.learn([record])
     add(tally, 10_500_000, stamps=[(Stamp("e", 1, 0, Arm(arm), Status.CONFIRMED),) for arm in range(3)])
     tally.turn(0)
-    assert {row.arm for row in rows(tally, [history])} == {"control", "arc", "lfu"}
+    assert {row.arm for row in rows(tally, [record])} == {"control", "arc", "lfu"}
 
 
 def test_sums_are_exact_across_processes():

@@ -115,16 +115,16 @@ def test_only_the_culprit_is_withdrawn_and_every_seal_is_exact(install, tmp_path
             assert not any(seal.missing for seal in seals)
             assert sum(sum(astuple(seal.counts)) for seal in seals) == recorded[seals[0].cluster]
 
-    histories = {each.name: each for each in read_histories(config)}
-    assert histories["culprit"].suspensions and not any(histories[each.name].trip for each in harmless)
+    records = {each.name: each for each in read_histories(config)}
+    assert records["culprit"].suspensions and not any(records[each.name].trip for each in harmless)
     results = [client.get(f"/v1/experiments/{each.name}/results") for each in harmless]
     withheld = [each["headline"] for each in results if each["verdict"] == "withheld"]
     print(
         Counter(each["verdict"] for each in results),
-        Counter(len(each.suspensions) for each in histories.values()),
+        Counter(len(each.suspensions) for each in records.values()),
     )
     assert len(withheld) <= 9, withheld
-    assert not any(histories[each.name].halted_us for each in harmless)
+    assert not any(records[each.name].halted_us for each in harmless)
 
 
 def test_one_request_counts_in_as_many_experiments_as_a_cluster_takes(install, tmp_path):

@@ -50,7 +50,7 @@ async def test_a_node_that_is_back_keeps_its_schedule_only_if_its_silence_was_th
     heal = world.network.cut((node.place,), ("s",))
     await asyncio.sleep(45)
     now_us, trip = stream.now().low_us, Trip(metric="value", rule="traffic_vanished")
-    one = Suspension(trip=trip, from_us=now_us, witness=CLUSTER, treated_us=0, harmed_us=0, stage=stage)
+    one = Suspension(trip=trip, from_us=now_us, worst_cluster=CLUSTER, treated_us=0, harmed_us=0, stage=stage)
     server = world.install.machines["s1"].server
     server.process.start(server.core.catalog.suspend("alpha", (), (one,)))
     await asyncio.sleep(60)
@@ -69,7 +69,9 @@ async def test_a_node_that_is_back_keeps_its_candidate():
     world.now_us = T0
     await catalog.refresh()
     followed, trip = tuple(catalog.grants("c")), Trip(metric=plan.primary, rule="traffic_vanished")
-    one = Suspension(trip=trip, from_us=T0 + S, witness="c", treated_us=0, harmed_us=0, stage="unreported")
+    one = Suspension(
+        trip=trip, from_us=T0 + S, worst_cluster="c", treated_us=0, harmed_us=0, stage="unreported"
+    )
     world.now_us += 60 * S
     await catalog.suspend(plan.name, (), (replace(one, candidate="a"),))
     (kept,) = kept_through_cut(tuple(catalog.grants("c")), followed, world.now_us)

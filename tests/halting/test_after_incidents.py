@@ -26,7 +26,7 @@ async def beside_another(mean, metric=PLAIN, start_s=120, block_s=86400, **chang
 
 
 def suspensions(rig):
-    return rig.catalog.history("x").suspensions
+    return rig.catalog.record_of("x").suspensions
 
 
 @pytest.mark.parametrize(
@@ -60,7 +60,7 @@ async def test_a_long_incident_is_not_learned_as_usual():
     assert suspensions(rig)
 
 
-async def test_spells_on_control_do_not_raise_the_bar():
+async def test_episodes_on_control_do_not_raise_the_threshold():
     def mean(second, treated):
         return 60.5 if treated or (second < 1000 and second % 200 >= 160) else 20.5
 
@@ -209,7 +209,7 @@ async def test_harm_that_begins_with_a_spike_is_not_taken_for_the_incidents_befo
     assert len(suspensions(rig)) > 1
 
 
-async def test_lesser_spells_without_treatment_do_not_keep_a_far_greater_harm_from_its_halt():
+async def test_lesser_episodes_without_treatment_do_not_keep_a_far_greater_harm_from_its_halt():
     assert (await beside_lesser_harm(PLAIN, 20.5, 300, 120, 15)).trips
 
 
@@ -317,7 +317,7 @@ async def test_a_watch_that_takes_over_a_suspension_and_knows_nothing_usual_lear
 async def test_an_edit_that_accepts_a_lasting_level_lifts_its_suspension(metric, accepted):
     rig = await beside_another(lambda at, _: 0.5 if at > 200 else 0.01, metric, block_s=300)
     await rig.run_until(600)
-    edited = replace(rig.catalog.history("x").experiment, metrics={"m": replace(metric, **accepted)})
+    edited = replace(rig.catalog.record_of("x").experiment, metrics={"m": replace(metric, **accepted)})
     await rig.catalog.edit(edited)
     await rig.run_until(2400)
     assert [bool(one.until_us and not one.suspect) for one in suspensions(rig)] == [True] and not rig.trips

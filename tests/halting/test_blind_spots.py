@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from switchback.ledger.fold import infinities_of, presence_of, squares_of
 from switchback.ledger.totals import Minute, Total
 from switchback.schedule.experiment import Metric
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.watch.rules.before import Before
 from switchback.server.watch.rules.signals import REQUESTS
 from switchback.server.watch.rules.suspending import Suspender
@@ -25,24 +25,24 @@ from tests.schedule.world import T0, S
 BLOCK_S = 120
 
 
-def look(suspender, history, totals, second, passed_s):
+def look(suspender, record, totals, second, passed_s):
     reading = np.array([[each.read(totals, passed_s) for each in suspender.signals]], float).transpose(
         2, 0, 1
     )
     squares = np.array([[each.squares(totals) for each in suspender.signals]], float)
-    return suspender.look(history, reading, T0 + second * S, squares=squares)
+    return suspender.look(record, reading, T0 + second * S, squares=squares)
 
 
-def suspension(metric, draw, stray=None, restart_s=None, seed=0, before=None, **changes):
+def suspension(metric, draw, outlier=None, restart_s=None, seed=0, before=None, **changes):
     """A block on control and then two on treatment, with a report of 1,000 requests every ten seconds.
 
-    `draw` takes a generator and the arm, and gives the values of x, or of several names. `stray` is a second
-    and a value. With `before`, which has stored minutes, it begins on treatment. Returns the seconds on
-    treatment and the trip, or None.
+    `draw` takes a generator and the arm, and gives the values of x, or of several names. `outlier` is a
+    second and a value. With `before`, which has stored minutes, it begins on treatment. Returns the seconds
+    on treatment and the trip, or None.
     """
     first, flip_s = ("CTT", BLOCK_S) if before is None else ("T", 0)
-    history = History.begin(plan("e", 0, {"x": metric}, first=first, block_us=BLOCK_S * S, **changes))
-    suspender, random = Suspender(history.versions[0], T0), np.random.default_rng(seed)
+    record = ExperimentRecord.begin(plan("e", 0, {"x": metric}, first=first, block_us=BLOCK_S * S, **changes))
+    suspender, random = Suspender(record.versions[0], T0), np.random.default_rng(seed)
     earlier = Before(1, suspender.signals, T0, T0)
     for age, minute in enumerate(before or (), 1):
         earlier.add(0, T0 // (60 * S) - age, totals_of(minute))
@@ -52,8 +52,8 @@ def suspension(metric, draw, stray=None, restart_s=None, seed=0, before=None, **
         if second % 10 == 0:
             drawn = draw(random, second > flip_s)
             for name, values in (drawn if isinstance(drawn, dict) else {"x": 1.0 * drawn}).items():
-                if stray and stray[0] == second:
-                    values[0] = stray[1]
+                if outlier and outlier[0] == second:
+                    values[0] = outlier[1]
                 valid, infinite = values[np.isfinite(values)], np.isinf(values).sum()
                 totals[name] = len(valid), valid.sum()
                 totals[infinities_of(name)] = len(valid) + infinite, infinite
@@ -61,9 +61,9 @@ def suspension(metric, draw, stray=None, restart_s=None, seed=0, before=None, **
                 totals[squares_of(name)] = len(valid), valid @ valid
             totals[REQUESTS] = 1000, 0
         if second == restart_s:
-            stored, suspender = StoredLevels.of(suspender, now_us), Suspender(history.versions[0], now_us)
-            stored.give_to(suspender, history)
-        if found := look(suspender, history, totals, second, 5).suspensions:
+            stored, suspender = StoredLevels.of(suspender, now_us), Suspender(record.versions[0], now_us)
+            stored.give_to(suspender, record)
+        if found := look(suspender, record, totals, second, 5).suspensions:
             return second - flip_s, found[0].trip
     return None
 
@@ -103,7 +103,7 @@ HARMS = [
 
 
 @pytest.mark.parametrize("seed", [*range(300), 5001139, 5001277, 5001740, 5002979])
-def test_no_limit_stray_value_or_restart_turns_a_suspension_into_none(seed):
+def test_no_limit_outlier_value_or_restart_turns_a_suspension_into_none(seed):
     random = np.random.default_rng(seed)
     metric, draw, limits = HARMS[seed % len(HARMS)]
     plain_s, _ = suspension(metric, draw, seed=seed)
@@ -111,20 +111,20 @@ def test_no_limit_stray_value_or_restart_turns_a_suspension_into_none(seed):
         side = "halt_above" if metric.better == "lower" else "halt_below"
         metric = replace(metric, **{side: float(random.choice(limits))})
     value = random.choice([-1, 1]) * random.choice([0.5, 3e4, 6e4, 1e8, 1e99, math.inf])
-    stray = 10 * random.integers(1, 16), value
+    outlier = 10 * random.integers(1, 16), value
     restart_s = 10 * random.integers(4, 16) + 5 if random.random() < 0.5 else None
-    found = suspension(metric, draw, stray, restart_s, seed)
-    assert found and 0 < found[0] <= plain_s + 60, (metric, stray, restart_s)
+    found = suspension(metric, draw, outlier, restart_s, seed)
+    assert found and 0 < found[0] <= plain_s + 60, (metric, outlier, restart_s)
 
 
 @pytest.mark.parametrize("value", [3e4, 1e8])
 @pytest.mark.parametrize(("metric", "draw"), [harm[:2] for harm in HARMS])
-def test_a_stray_value_in_the_first_look_at_control_does_not_become_usual(metric, draw, value):
+def test_an_outlier_value_in_the_first_look_at_control_does_not_become_usual(metric, draw, value):
     assert suspension(metric, draw, (10, value))[0] == suspension(metric, draw)[0]
 
 
 @pytest.mark.parametrize("value", [6e4, 1e8])
-def test_a_stray_value_just_after_a_restart_does_not_make_a_metric_pass_for_lumps(value):
+def test_an_outlier_value_just_after_a_restart_does_not_make_a_metric_pass_for_bursts(value):
     assert suspension(Metric("higher"), level(100, 5), (150, value), restart_s=145)[0] <= 70
 
 
@@ -207,24 +207,24 @@ def test_a_mean_that_is_nearly_always_zero_suspends_nothing():
 
 @pytest.mark.parametrize("limit", [None, 0.99])
 @pytest.mark.parametrize("failing", [[2], [5, 6], [10]])
-def test_an_outage_on_control_does_not_make_a_success_rate_pass_for_lumps(limit, failing):
+def test_an_outage_on_control_does_not_make_a_success_rate_pass_for_bursts(limit, failing):
     reports, metric, draw = itertools.count(), Metric("higher", halt_below=limit), share(0.999, 0.95)
     found = suspension(metric, lambda *arguments: draw(*arguments) * (next(reports) not in failing))
     assert found and found[0] <= suspension(metric, draw)[0]
 
 
-def lumps(random, _):
+def bursts(random, _):
     return random.normal(1500, 150, 1000) * (random.random(1000) < 1 / 1500)
 
 
 def test_a_cost_that_is_nearly_always_zero_suspends_nothing():
-    assert not any(suspension(Metric("lower"), lumps, seed=seed) for seed in range(30))
+    assert not any(suspension(Metric("lower"), bursts, seed=seed) for seed in range(30))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its first empty looks are those of real harm")
-def test_lumps_break_no_limit_in_a_run_that_begins_on_treatment():
+def test_bursts_break_no_limit_in_a_run_that_begins_on_treatment():
     metric = Metric("higher", halt_below=0.5)
-    assert not any(suspension(metric, lumps, seed=seed, before=()) for seed in range(30))
+    assert not any(suspension(metric, bursts, seed=seed, before=()) for seed in range(30))
 
 
 def test_as_many_infinite_values_as_usual_suspend_nothing():
@@ -262,28 +262,32 @@ def test_one_negative_block_does_not_blind_the_rule_on_sealed_blocks():
 
 
 def test_levels_that_the_last_release_stored_serve_the_default_rule_beside_a_limit():
-    history = History.begin(plan("e", 0, {"x": Metric("lower", halt_above=500)}))
+    record = ExperimentRecord.begin(plan("e", 0, {"x": Metric("lower", halt_above=500)}))
     levels = np.zeros((18, 1, 2))  # Of the limit, and of traffic.
     levels[:5], levels[5:8, 0, 0] = np.nan, (20_500, 1000, 1000)
     stored = StoredLevels(format=1, version=1, at_us=T0, levels=zstandard.compress(levels.tobytes()))
-    stored.give_to(suspender := Suspender(history.versions[0], T0), history)
-    suspender.look(history, np.zeros((3, 1, len(suspender.signals))), T0 + S)
-    assert suspender.monitor.bars.bar[0, :2].tolist() == [500, 41]
+    stored.give_to(suspender := Suspender(record.versions[0], T0), record)
+    suspender.look(record, np.zeros((3, 1, len(suspender.signals))), T0 + S)
+    assert suspender.monitor.thresholds.threshold[0, :2].tolist() == [500, 41]
 
 
 def test_levels_and_scores_that_0_7_0_stored_are_carried_on():
-    history = History.begin(plan("e", 0, {"x": Metric("lower")}))
+    record = ExperimentRecord.begin(plan("e", 0, {"x": Metric("lower")}))
     levels = np.zeros((20, 1, 4))  # Of the default rule, traffic, infinite values and missing ones.
     levels[:5], levels[5:8, 0, 0], levels[0, 0, 1], levels[19] = np.nan, (20_500, 1000, 1000), 100, -np.inf
     scores = np.zeros((4, 1, 4))
     scores[:2, 0, 0] = 1, 17
     packed = {"levels": zstandard.compress(levels.tobytes()), "scores": zstandard.compress(scores.tobytes())}
     stored = msgspec.convert({"format": 3, "version": 1, "at_us": T0, **packed}, StoredLevels)
-    stored.give_to(suspender := Suspender(history.versions[0], T0), history)
-    stored.give_scores_to(suspender, history, T0)
-    suspender.look(history, np.zeros((3, 1, 4)), T0 + S)
+    stored.give_to(suspender := Suspender(record.versions[0], T0), record)
+    stored.give_scores_to(suspender, record, T0)
+    suspender.look(record, np.zeros((3, 1, 4)), T0 + S)
     monitor = suspender.monitor
-    assert (monitor.bars.bar[0, 0], monitor.traffic.usual[0], monitor.bad[0, 0]) == (41, 100, True)
+    assert (monitor.thresholds.threshold[0, 0], monitor.traffic.usual[0], monitor.bad[0, 0]) == (
+        41,
+        100,
+        True,
+    )
     assert StoredLevels.of(suspender, T0).format == 4
 
 
@@ -291,16 +295,16 @@ def test_infinite_values_that_both_arms_have_do_not_suspend_a_run_that_begins_on
     assert not suspension(Metric("lower"), timeouts(0.05, 0.05), before=())
 
 
-def test_a_good_thing_that_treatment_takes_to_zero_does_not_pass_for_lumps_by_leaping_back():
-    history = History.begin(plan("e", 0, {"x": Metric("higher")}, first="CT", block_us=7200 * S))
-    suspender, was_treated = Suspender(history.versions[0], T0), False
+def test_a_good_thing_that_treatment_takes_to_zero_does_not_pass_for_bursts_by_leaping_back():
+    record = ExperimentRecord.begin(plan("e", 0, {"x": Metric("higher")}, first="CT", block_us=7200 * S))
+    suspender, was_treated = Suspender(record.versions[0], T0), False
     for second in range(7000, 9000, 10):
-        treated = second >= 7200 and not history.suspended(T0 + second * S)
+        treated = second >= 7200 and not record.suspended(T0 + second * S)
         count, was_treated = 1000 - 500 * (treated + was_treated), treated
         totals = {"x": (1000, 100.5 * count), squares_of("x"): (1000, 100.5**2 * count)}
-        suspensions, trip = look(suspender, history, totals, second + 10, 10)
-        history = replace(history, suspensions=suspensions)
-        assert not suspender.monitor.bars.lump.any()
+        suspensions, trip = look(suspender, record, totals, second + 10, 10)
+        record = replace(record, suspensions=suspensions)
+        assert not suspender.monitor.thresholds.burst.any()
         if trip:
             break
     assert trip
@@ -317,28 +321,28 @@ def test_a_mean_that_comes_in_batches_breaks_no_limit_that_it_keeps():
 
 def test_the_wait_for_a_first_batch_halts_nothing():
     """One request in 4,000 has all of it, and the first comes just after treatment is withdrawn."""
-    history = History.begin(plan("e", 0, {"x": Metric("higher", halt_below=0.2)}))
-    suspender = Suspender(history.versions[0], T0)
+    record = ExperimentRecord.begin(plan("e", 0, {"x": Metric("higher", halt_below=0.2)}))
+    suspender = Suspender(record.versions[0], T0)
     for second in range(10, 900, 10):
         total = 4000.5 * (second % 40 == 30)
         totals = {"x": (1000, total), squares_of("x"): (1000, total**2)}
-        suspensions, trip = look(suspender, history, totals, second, 10)
-        history = replace(history, suspensions=suspensions)
+        suspensions, trip = look(suspender, record, totals, second, 10)
+        record = replace(record, suspensions=suspensions)
         assert not trip
     assert [bool(one.until_us) for one in suspensions] == [True]
 
 
 @pytest.mark.parametrize(("metric", "times"), [(Metric("lower"), 10), (Metric("lower", halt_above=2), 8)])
-def test_many_more_lumps_of_a_cost_suspend(metric, times):
+def test_many_more_bursts_of_a_cost_suspend(metric, times):
     def draw(random, treated):
-        return sum(lumps(random, treated) for _ in range(times if treated else 1))
+        return sum(bursts(random, treated) for _ in range(times if treated else 1))
 
     assert all(suspension(metric, draw, seed=seed) for seed in range(10))
 
 
 @pytest.mark.parametrize("on_control", [0, 0.0001])
 @pytest.mark.parametrize(("timed_out", "within_s"), [(0.005, 60), (0.1, 40)])
-def test_a_few_requests_that_time_out_are_harm_and_no_lumps(on_control, timed_out, within_s):
+def test_a_few_requests_that_time_out_are_harm_and_no_bursts(on_control, timed_out, within_s):
     def draw(random, treated):
         return np.where(share(on_control, timed_out)(random, treated), 30_000, random.exponential(20, 1000))
 
@@ -346,13 +350,13 @@ def test_a_few_requests_that_time_out_are_harm_and_no_lumps(on_control, timed_ou
 
 
 @pytest.mark.parametrize("harmed", [0, 5])
-@pytest.mark.parametrize("strays_at", [(9, 10, 11), (0, 5, 11), range(0, 12, 3)], ids=str)
-def test_a_few_values_on_the_good_side_do_not_make_a_metric_pass_for_lumps(harmed, strays_at):
+@pytest.mark.parametrize("outliers_at", [(9, 10, 11), (0, 5, 11), range(0, 12, 3)], ids=str)
+def test_a_few_values_on_the_good_side_do_not_make_a_metric_pass_for_bursts(harmed, outliers_at):
     reports = itertools.count()
 
     def draw(random, treated):
         return level(100, harmed)(random, treated) + 1e8 * (np.arange(1000) == 0) * (
-            next(reports) in strays_at
+            next(reports) in outliers_at
         )
 
     assert 0 < suspension(Metric("higher", halt_below=50), draw)[0] <= 90
@@ -383,7 +387,7 @@ def test_rows_of_unequal_size_hide_no_harm_to_their_ratio(busiest, limit, well, 
     assert after_s([busiest, *[1] * 19]) == after_s([1] * 20)
 
 
-def test_a_few_sources_of_unequal_size_are_no_lumps():
+def test_a_few_sources_of_unequal_size_are_no_bursts():
     def found(sizes):
         return suspension(
             Metric("higher", halt_below=2250), lambda _, on: np.tile(sizes, 2) * (0.8101 if on else 1.0101)
@@ -393,7 +397,7 @@ def test_a_few_sources_of_unequal_size_are_no_lumps():
 
 
 @pytest.mark.parametrize(("limit", "within_s"), [(None, 35), (50, 20)])
-def test_a_few_timeouts_from_the_first_moment_are_no_lumps(limit, within_s):
+def test_a_few_timeouts_from_the_first_moment_are_no_bursts(limit, within_s):
     def draw(random, _):
         return np.where(np.arange(1000) % 500, random.normal(20, 2, 1000), 30_000)
 
@@ -402,11 +406,11 @@ def test_a_few_timeouts_from_the_first_moment_are_no_lumps(limit, within_s):
 
 
 @pytest.mark.parametrize("better", ["higher", "lower"])
-def test_lumps_that_an_agent_spreads_over_all_rows_seldom_suspend_and_hide_no_harm(better):
+def test_bursts_that_an_agent_spreads_over_all_rows_seldom_suspend_and_hide_no_harm(better):
     metric, worse = Metric(better, series="revenue", per="requests"), 0.1 if better == "higher" else 10
 
     def spread(random, _):
-        return np.full(1000, lumps(random, _).mean())
+        return np.full(1000, bursts(random, _).mean())
 
     def after_an_outage(random, treated):
         return level(20, 20 * worse)(random, treated) * (next(reports) not in (5, 10))

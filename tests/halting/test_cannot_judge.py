@@ -45,7 +45,7 @@ async def test_harm_in_the_first_block_is_suspended_though_nothing_usual_is_know
 async def test_a_harmless_treatment_gives_control_two_minutes_once_for_all_its_metrics(times):
     rig = await new_nodes(lambda _, on: {"m": (100, 20.55 * (times if on else 1)), "e": (100, 0.01)}, "ab")
     await rig.run_until(900)
-    assert spans_s(rig) == [("usual", 75, 195)] and not rig.catalog.history("x").suspicion()
+    assert spans_s(rig) == [("usual", 75, 195)] and not rig.catalog.record_of("x").suspicion()
 
 
 @pytest.mark.parametrize(
@@ -69,7 +69,7 @@ async def test_nodes_that_start_in_a_later_block_on_treatment_are_not_taken_at_t
 
 
 async def test_reports_from_just_before_the_start_spare_a_run_its_two_minutes(monkeypatch):
-    async def read_before(watched, _, now_us):
+    async def read_before(watched, _reader, _owners, now_us):
         before = Before(1, watched.suspender.signals, T0, now_us)
         if now_us >= T0 + 10 * S:
             before.add(0, T0 // (60 * S) - 1, {"m": (500, 10_250.5)})
@@ -85,7 +85,7 @@ async def test_reports_from_just_before_the_start_spare_a_run_its_two_minutes(mo
 async def after_minutes(monkeypatch, totals, times, moves_at_s=None, arrive_at_s=-60):
     """`totals` are of 6,000 requests each, the latest first. Control's mean is 20.55."""
 
-    async def read_before(watched, _, now_us):
+    async def read_before(watched, _reader, _owners, now_us):
         before = Before(1, watched.suspender.signals, T0, now_us)
         for age, total in enumerate(totals if now_us >= T0 + arrive_at_s * S else (), 1):
             before.add(0, T0 // (60 * S) - age, {"m": (6000, total)})
@@ -104,18 +104,20 @@ MINUTE = 123_300.5
 
 
 @pytest.mark.parametrize("times", [3, 50])
-@pytest.mark.parametrize("stray", [2e7, 1e99])
+@pytest.mark.parametrize("outlier", [2e7, 1e99])
 @pytest.mark.parametrize(
     "changes", [{}, {"moves_at_s": 60}, {"moves_at_s": 120}, {"arrive_at_s": 10}], ids=str
 )
-async def test_harm_in_the_first_block_is_suspended_though_the_only_minute_before_has_a_stray(
-    monkeypatch, times, stray, changes
+async def test_harm_in_the_first_block_is_suspended_though_the_only_minute_before_has_an_outlier(
+    monkeypatch, times, outlier, changes
 ):
-    rig = await after_minutes(monkeypatch, [MINUTE + stray], times, **changes)
+    rig = await after_minutes(monkeypatch, [MINUTE + outlier], times, **changes)
     assert [one.trip.lacks for one in suspensions(rig)] == ["usual", ""]
 
 
-async def test_harm_in_the_first_block_is_suspended_though_a_stray_made_the_minute_before_as_bad(monkeypatch):
+async def test_harm_in_the_first_block_is_suspended_though_an_outlier_made_the_minute_before_as_bad(
+    monkeypatch,
+):
     rig = await after_minutes(monkeypatch, [50 * MINUTE], 50)
     assert [one.trip.lacks for one in suspensions(rig)] == ["usual", ""]
 
@@ -130,7 +132,7 @@ async def test_a_harmless_treatment_with_only_one_minute_before_it_gives_control
 ):
     rig = await after_minutes(monkeypatch, [total], times)
     await rig.run_until(900)
-    assert spans_s(rig) == [("usual", 75, 195)] and not rig.catalog.history("x").suspicion()
+    assert spans_s(rig) == [("usual", 75, 195)] and not rig.catalog.record_of("x").suspicion()
 
 
 @pytest.mark.parametrize(
@@ -173,7 +175,7 @@ async def test_a_treatment_that_takes_a_metrics_values_away_stays_suspended_and_
 async def test_removing_a_metric_that_has_no_values_lifts_its_suspension_and_the_suspicion():
     rig = await with_a_guardrail(lambda _, treated: not treated, block_us=300 * S)
     await rig.run_until(700)
-    await rig.catalog.edit(replace(rig.catalog.history("x").experiment, metrics={"m": PLAIN}))
+    await rig.catalog.edit(replace(rig.catalog.record_of("x").experiment, metrics={"m": PLAIN}))
     await rig.run_until(1400)
     assert suspensions(rig) and all(one.until_us and not one.suspect for one in suspensions(rig))
 
@@ -182,7 +184,7 @@ async def test_removing_a_metric_that_has_no_values_lifts_its_suspension_and_the
 async def test_a_metric_that_has_values_only_now_and_then_costs_at_most_one_suspension(first):
     rig = await with_a_guardrail(lambda at, _: at % 1500 < 300, first=first, block_us=1500 * S)
     await rig.run_until(6000)
-    assert len(suspensions(rig)) == (first == "T") and not rig.catalog.history("x").suspicion()
+    assert len(suspensions(rig)) == (first == "T") and not rig.catalog.record_of("x").suspicion()
     assert all(until_s - from_s < 1800 for _, from_s, until_s in spans_s(rig))
 
 

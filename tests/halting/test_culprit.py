@@ -51,6 +51,19 @@ async def test_only_the_culprit_halts_and_the_others_are_soon_back(
         await rig.catalog.create(plan(name, others_from_s, {"x": metric}, first=first, washout_us=300 * S))
     await rig.run_until(END_S)
     assert list(rig.trips) == ["culprit"] and rig.suspended_s("culprit")[0] <= ONSET_S + 60
-    for history in map(rig.catalog.history, harmless):
-        assert all(one.until_us and one.until_us - one.from_us <= 300 * S for one in history.suspensions)
-        assert len(history.suspensions) <= 3 and history.suspicion() is None
+    for record in map(rig.catalog.record_of, harmless):
+        assert all(one.until_us and one.until_us - one.from_us <= 300 * S for one in record.suspensions)
+        assert len(record.suspensions) <= 3 and record.suspicion() is None
+
+
+async def test_the_suspensions_of_one_look_are_stored_in_one_write():
+    """Between regions, a write for each would leave every experiment unwatched for a minute."""
+    rig, names = Rig(serve), ["culprit", *(f"harmless-{number}" for number in range(9))]
+    await rig.catalog.create(plan("before", 0, {"x": PLAIN}, first="C", auto_halt=False))
+    for name in names:
+        await rig.catalog.create(plan(name, ONSET_S, {"x": PLAIN}))
+    await rig.run_until(ONSET_S)
+    while not (suspended := [name for name in names if rig.suspended_s(name)]):
+        await rig.run_until(rig.second + 1)
+    revisions = {rig.world.store.entries[f"experiments/{name}"].revision for name in suspended}
+    assert len(suspended) > 1 and len(revisions) == 1

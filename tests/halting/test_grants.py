@@ -5,11 +5,11 @@ import math
 import msgspec
 from msgspec.structs import replace
 
-from switchback.clock import Fix, Interval
+from switchback.clock import Interval, TimeBounds
 from switchback.ledger.fold import infinities_of, presence_of, squares_of
 from switchback.node.stamper import GrantState, decide
 from switchback.schedule import changes
-from switchback.schedule.versions import History, Suspension, Trip
+from switchback.schedule.versions import ExperimentRecord, Suspension, Trip
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.stamp import Arm, Status
 from tests.ledger.driver import Driver, rows, stamp
@@ -19,14 +19,14 @@ ON_A = Suspension(
     trip=Trip(metric="ms", rule="twice_as_bad"),
     from_us=T0,
     clusters=("a",),
-    witness="a",
+    worst_cluster="a",
     treated_us=T0,
     harmed_us=T0,
 )
 
 
 def status_under(grant, now_us):
-    decision = decide(GrantState((grant,), 0, Fix(0, Interval(now_us, now_us))), 0)[0]["eviction"]
+    decision = decide(GrantState((grant,), 0, TimeBounds(0, Interval(now_us, now_us))), 0)[0]["eviction"]
     assert decision.stamp.status is Status.CONFIRMED or decision.choice[:2] == (
         Arm.CONTROL,
         {"policy": "lru"},
@@ -54,7 +54,7 @@ async def test_a_suspension_reaches_its_clusters_from_any_server_and_can_be_lift
     assert status_under(as_release_0_3_reads_it, world.now_us) is Status.EXPIRED
 
     await other.suspend("eviction", (), ())
-    assert other.histories["eviction"].suspensions == (ON_A,), "a watcher with a stale view changes nothing"
+    assert other.records["eviction"].suspensions == (ON_A,), "a watcher with a stale view changes nothing"
     await other.suspend("eviction", (ON_A,), (replace(ON_A, until_us=world.now_us),))
     assert status_under(other.grants("a")[0], world.now_us) is Status.CONFIRMED
 
@@ -62,7 +62,7 @@ async def test_a_suspension_reaches_its_clusters_from_any_server_and_can_be_lift
 def test_a_full_history_forgets_only_small_suspensions_that_were_explained():
     spent = [replace(ON_A, from_us=T0 + n, until_us=T0 + S, suspect=False) for n in range(1400)]
     kept = replace(ON_A, until_us=T0 + S), replace(spent[0], clusters=()), ON_A
-    stored = changes.suspend(History.begin(experiment()), (), (*kept, *spent)).suspensions
+    stored = changes.suspend(ExperimentRecord.begin(experiment()), (), (*kept, *spent)).suspensions
     assert stored[:3] == kept and stored[-1] == spent[-1] and spent[0] not in stored
 
 

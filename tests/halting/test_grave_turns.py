@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.schedule.suspensions import GraveLevels
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.watch import watched
 from switchback.wire.stamp import Arm
 from tests.schedule.test_forecast import NOW_US, experiment
@@ -16,8 +16,8 @@ OLD, NEW = ((GraveLevels(arm=Arm.TREATMENT, metric="x", version=1, limits=(at,))
 
 
 def many(count, levels):
-    histories = (History.begin(experiment(f"e{number:02}", start_days=-1)) for number in range(count))
-    return [replace(history, grave_levels=levels) for history in histories]
+    records = (ExperimentRecord.begin(experiment(f"e{number:02}", start_days=-1)) for number in range(count))
+    return [replace(record, grave_levels=levels) for record in records]
 
 
 def seconds_of_writes(stored, monkeypatch):
@@ -40,4 +40,6 @@ def test_a_few_write_at_once_and_the_rest_leave_room_for_commits(levels, monkeyp
 
 
 def test_a_new_experiment_does_not_wait_for_the_others_renewals(monkeypatch):
-    assert seconds_of_writes([*many(99, OLD), History.begin(experiment("new"))], monkeypatch)[99] == 0
+    assert (
+        seconds_of_writes([*many(99, OLD), ExperimentRecord.begin(experiment("new"))], monkeypatch)[99] == 0
+    )

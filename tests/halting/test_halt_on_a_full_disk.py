@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from switchback.server.results.reach import reach_of
+from switchback.server.halting.halt_status import halt_status_of
 from switchback.wire.batch import decode_batch
 from switchback.wire.messages import Ack, Send
 from switchback.wire.vouch import CacheReport, CacheState
@@ -34,12 +34,12 @@ async def test_receipts_count_while_a_full_disk_holds_their_batches_back(deaf):
     (core,) = (each for each in machine.server.owners.values() if each.shards)
     shard = core.shards[CLUSTER]
     assert len(list(shard.senders.parked)) == len(world.nodes) + deaf
-    assert reach_of(shard, [core.catalog.history("alpha")]).unheard["alpha"].count == deaf
+    assert halt_status_of(shard, [core.catalog.record_of("alpha")]).unheard["alpha"].count == deaf
 
 
 def owner_s_reach(world):
     (core,) = (each for each in world.install.owner(CLUSTER).server.owners.values() if each.shards)
-    return reach_of(core.shards[CLUSTER], [core.catalog.history("alpha")])
+    return halt_status_of(core.shards[CLUSTER], [core.catalog.record_of("alpha")])
 
 
 async def fill(world):

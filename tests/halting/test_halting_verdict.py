@@ -9,7 +9,7 @@ from switchback.analysis.results import results, sealed_everywhere
 from switchback.errors import UnavailableError
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import decode_history
+from switchback.schedule.versions import decode_record
 from switchback.schedule.views import Summary
 from switchback.server.halting.announcements import Announcements
 from switchback.server.halting.announcer import Announcer
@@ -39,40 +39,40 @@ class Rig:
         return self
 
     @property
-    def history(self):
-        return self.catalog.history(self.plan.name)
+    def record(self):
+        return self.catalog.record_of(self.plan.name)
 
     async def look(self):
         """As a server that has just become the senior."""
         time = SimpleNamespace(now=self.catalog.now)
         core = SimpleNamespace(is_senior=True, healthy=True, catalog=self.catalog, time=time)
         core.can_store, core.is_dealt = True, lambda _: True
-        announcer = Announcer(core, self.world.store, self)
+        announcer = Announcer(core, self.world.store, self, None, "")
         await announcer._read()
         await announcer._judge_all()
         return announcer.announced(self.plan.name)
 
-    async def basis(self, history):
-        return await basis_of(history, SimpleNamespace(follower=self))
+    async def basis(self, record):
+        return await basis_of(record, SimpleNamespace(follower=self))
 
     async def snapshot(self, _, clusters):
-        sealed_until = dict.fromkeys(clusters, sealed_everywhere(self.history, self.panel.sealed_until))
+        sealed_until = dict.fromkeys(clusters, sealed_everywhere(self.record, self.panel.sealed_until))
         return SimpleNamespace(recent=SimpleNamespace(sealed_until=sealed_until, late=0))
 
-    async def verdict(self, history):
+    async def verdict(self, record):
         if self.reader_is_dead:
             raise UnavailableError("This server's reader ended before it had answered.")
         self.analyses += 1
-        return judged(results(self.panel, history))
+        return judged(results(self.panel, record))
 
 
 async def test_a_worse_treatment_halts_and_every_surface_says_why():
     rig = await Rig(PLAN, 1.7).begin()
-    before = results(rig.panel, rig.history)
+    before = results(rig.panel, rig.record)
     await rig.look()
-    history = decode_history(rig.history.stored())
-    assert (history.state(rig.world.now_us), history.halting_verdict.verdict) == ("halted", "worse")
-    after = results(rig.panel, history)
+    record = decode_record(rig.record.stored())
+    assert (record.state(rig.world.now_us), record.halting_verdict.verdict) == ("halted", "worse")
+    after = results(rig.panel, record)
     assert (after.verdict, after.effect, after.low, after.high) == (
         "worse",
         before.effect,
@@ -80,23 +80,27 @@ async def test_a_worse_treatment_halts_and_every_surface_says_why():
         before.high,
     )
     assert after.headline.startswith("Do not ship. Treatment is worse: it raises latency_ms by")
-    concern = concerns.of_verdict(Summary.of(history, rig.world.now_us), "halted", "worse", after.headline)
+    concern = concerns.of_verdict(Summary.of(record, rig.world.now_us), "halted", "worse", after.headline)
     assert concern.urgent and concern.text == "eviction halted itself: its verdict was `worse`."
     events = (await rig.look()).undelivered
-    assert [(each.event, each.verdict) for each in events] == [("verdict", "worse"), ("halted", "worse")]
+    assert [(each.event, each.verdict) for each in events] == [
+        ("started", "undecided"),
+        ("verdict", "worse"),
+        ("halted", "worse"),
+    ]
 
 
 async def test_the_verdict_outlasts_later_seals_and_late_data():
     rig = await Rig(PLAN, 1.7).begin()
     await rig.look()
-    then = results(rig.panel, rig.history)
+    then = results(rig.panel, rig.record)
     later = seals(PLAN, range(SEALED_BLOCKS), 1.7) + seals(
         PLAN, range(SEALED_BLOCKS, SEALED_BLOCKS + 2), 0.01
     )
-    assert results(panel_of(later), rig.history) == then
+    assert results(panel_of(later), rig.record) == then
     rig.panel.set_late({cluster: dict.fromkeys(range(SEALED_BLOCKS), 10**9) for cluster in PLAN.weights})
-    assert results(rig.panel, replace(rig.history, halting_verdict=None)).verdict != "worse"
-    found = results(rig.panel, rig.history)
+    assert results(rig.panel, replace(rig.record, halting_verdict=None)).verdict != "worse"
+    found = results(rig.panel, rig.record)
     assert (found.verdict, found.headline) == ("worse", then.headline)
 
 
@@ -105,7 +109,7 @@ async def test_any_other_run_goes_on_and_is_analysed_once_for_each_pair(plan, fa
     rig = await Rig(plan, factor).begin()
     for _ in range(3):
         await rig.look()
-    assert (rig.history.halted_us, rig.analyses) == (None, 1)
+    assert (rig.record.halted_us, rig.analyses) == (None, 1)
 
 
 async def test_the_halt_survives_a_dead_reader_and_a_lost_write():
@@ -114,9 +118,9 @@ async def test_the_halt_survives_a_dead_reader_and_a_lost_write():
     await rig.look()
     rig.reader_is_dead, rig.world.store.write_faults = False, ["lost", "lost"]
     await rig.look()
-    assert rig.history.halted_us is None
+    assert rig.record.halted_us is None
     await rig.look()
-    assert rig.history.halting_verdict.verdict == "worse"
+    assert rig.record.halting_verdict.verdict == "worse"
 
 
 async def test_a_verdict_on_arms_that_an_edit_has_replaced_halts_nothing():
@@ -124,14 +128,14 @@ async def test_a_verdict_on_arms_that_an_edit_has_replaced_halts_nothing():
     change = await rig.catalog.edit(replace(PLAN, treatment={"pool": 8}))
     rig.world.now_us = change.effective_us + 1
     assert (await rig.look()).verdict == "worse"
-    assert rig.history.halted_us is None
+    assert rig.record.halted_us is None
 
 
 async def test_an_edit_of_the_arms_that_is_not_yet_in_effect_does_not_keep_the_old_ones_running():
     rig = await Rig(PLAN, 1.7).begin()
     await rig.catalog.edit(replace(PLAN, treatment={"pool": 8}))
     await rig.look()
-    assert rig.history.halting_verdict.verdict == "worse"
+    assert rig.record.halting_verdict.verdict == "worse"
 
 
 async def test_a_verdict_that_the_last_release_announced_halts_without_waiting_for_another_pair():
@@ -141,7 +145,7 @@ async def test_a_verdict_that_the_last_release_announced_halts_without_waiting_f
         PLAN.name, lambda old: replace(old, verdict="worse", judged=old_key)
     )
     await rig.look()
-    assert rig.history.halted_itself
+    assert rig.record.halted_itself
 
 
 async def with_margin(slower, slow_share=0.0, quantiles=()):
@@ -163,30 +167,31 @@ async def with_margin(slower, slow_share=0.0, quantiles=()):
 async def test_a_loss_that_may_be_within_the_margin_runs_on_to_no_difference():
     rig, whole = await with_margin(0.035)
     assert (await rig.look()).verdict == "worse"
-    assert rig.history.halted_us is None
-    assert results(whole, rig.history).verdict == "no_difference"
+    assert rig.record.halted_us is None
+    assert results(whole, rig.record).verdict == "no_difference"
 
 
 @pytest.mark.parametrize("loss", [(0.09,), (0.01, 0.05, (0.99,))], ids=["mean", "only_its_tail"])
 async def test_a_loss_that_is_surely_beyond_a_margin_halts(loss):
     rig, _ = await with_margin(*loss)
     await rig.look()
-    assert rig.history.halting_verdict.verdict == "worse"
+    assert rig.record.halting_verdict.verdict == "worse"
 
 
 async def test_a_loss_whose_verdict_is_withheld_halts_and_stays_withheld():
     rig = await Rig(PLAN, 1.7).begin()
     sealed = seals(PLAN, range(SEALED_BLOCKS), 1.7)
     rig.panel = panel_of(replace(seal, excluded={"mixed": (2,) * SLICES}) for seal in sealed)
-    assert results(rig.panel, rig.history).verdict == "withheld"
+    assert results(rig.panel, rig.record).verdict == "withheld"
     await rig.look()
-    history = decode_history(rig.history.stored())
-    found = results(rig.panel, history)
-    assert (history.state(rig.world.now_us), found.verdict) == ("halted", "withheld")
+    record = decode_record(rig.record.stored())
+    found = results(rig.panel, record)
+    assert (record.state(rig.world.now_us), found.verdict) == ("halted", "withheld")
     assert found.headline.startswith("Do not ship. As measured, treatment raises latency_ms by")
     assert found.headline.endswith("withheld because too many requests may have run the wrong arm.")
     events = (await rig.look()).undelivered
     assert [(each.event, each.verdict) for each in events] == [
+        ("started", "undecided"),
         ("verdict", "withheld"),
         ("halted", "withheld"),
     ]
@@ -197,4 +202,4 @@ async def test_an_edit_of_auto_halt_counts_only_once_it_is_in_effect(auto_halt):
     rig = await Rig(replace(PLAN, auto_halt=auto_halt), 1.7).begin()
     await rig.catalog.edit(replace(PLAN, auto_halt=not auto_halt))
     await rig.look()
-    assert bool(rig.history.halted_itself) == auto_halt
+    assert bool(rig.record.halted_itself) == auto_halt

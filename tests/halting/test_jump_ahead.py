@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from switchback.server.results.exposure import exposures
-from switchback.server.results.reach import is_leased, reach_of
+from switchback.server.halting.halt_status import halt_status_of, is_leased
+from switchback.server.halting.unconfirmed import exposures
 from tests.schedule.world import S
 from tests.server.clients import CLUSTER
 from tests.server.test_half_failed import serving
@@ -19,9 +19,9 @@ DAY_S = 86_400
 def named(world):
     """What `halt` would say now."""
     (core,) = (each for each in world.install.owner(CLUSTER).server.owners.values() if each.shards)
-    history, now_us = core.catalog.history("alpha"), core.time.now().middle_us
-    reach = reach_of(core.shards[CLUSTER], [history] * is_leased(history, now_us))
-    return [each.name for each in exposures(history, [], [reach], [], now_us)]
+    record, now_us = core.catalog.record_of("alpha"), core.time.now().middle_us
+    reach = halt_status_of(core.shards[CLUSTER], [record] * is_leased(record, now_us))
+    return [each.name for each in exposures(record, [], [reach], [], now_us)]
 
 
 def is_confirmed(node):

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from switchback.server.door.door import Door
-from switchback.server.fleet_time import FleetTime
+from switchback.server.fleet_time.keeper import FleetTime
 from tests.halting.test_jump_ahead import DAY_S, named
 from tests.schedule.world import S
 from tests.server.clients import RawClient

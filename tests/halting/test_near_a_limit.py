@@ -6,38 +6,38 @@ from tests.halting.test_suspending import LIMITED, PLAIN, live
 from verification.calibration.suites.halting import CASES
 
 
-def flickers(spell_s, onset_s=0, harmed=0.5):
+def flickers(episode_s, onset_s=0, harmed=0.5):
     return lambda second, age_s, _: (
-        harmed * (age_s is not None and second >= onset_s and second // spell_s % 2)
+        harmed * (age_s is not None and second >= onset_s and second // episode_s % 2)
     )
 
 
 @pytest.mark.parametrize("onset_s", [0, 600])
-@pytest.mark.parametrize("spell_s", [5, 10])
-def test_harm_that_comes_and_goes_breaks_a_limit(spell_s, onset_s):
-    run = live(LIMITED, flickers(spell_s, onset_s), 3600)
+@pytest.mark.parametrize("episode_s", [5, 10])
+def test_harm_that_comes_and_goes_breaks_a_limit(episode_s, onset_s):
+    run = live(LIMITED, flickers(episode_s, onset_s), 3600)
     assert onset_s < run.spans_s[0][0] <= onset_s + 45 and run.trip.rule == "halt_above"
 
 
-def test_spells_whose_mean_is_within_the_limit_do_not_add_up():
+def test_episodes_whose_mean_is_within_the_limit_do_not_add_up():
     assert not live(LIMITED, flickers(10, harmed=0.06), 3600).spans_s
 
 
 @pytest.mark.parametrize("onset_s", [0, 600])
-@pytest.mark.parametrize("spell_s", [15, 20, 30, 60])
-def test_harm_that_flickers_slowly_is_halted_and_never_left_to_run(spell_s, onset_s):
-    run = live(LIMITED, flickers(spell_s, onset_s), 2 * 3600)
+@pytest.mark.parametrize("episode_s", [15, 20, 30, 60])
+def test_harm_that_flickers_slowly_is_halted_and_never_left_to_run(episode_s, onset_s):
+    run = live(LIMITED, flickers(episode_s, onset_s), 2 * 3600)
     assert run.trip.rule == "halt_above" and 5 * sum(second >= onset_s for second in run.treated_s) <= 600
 
 
-@pytest.mark.parametrize("spell_s", [20, 30, 60])
-def test_harm_that_flickers_is_halted_with_no_limit_too(spell_s):
-    assert live(PLAIN, flickers(spell_s, 600), 4 * 3600).trip.rule == "twice_as_bad"
+@pytest.mark.parametrize("episode_s", [20, 30, 60])
+def test_harm_that_flickers_is_halted_with_no_limit_too(episode_s):
+    assert live(PLAIN, flickers(episode_s, 600), 4 * 3600).trip.rule == "twice_as_bad"
 
 
-@pytest.mark.parametrize(("spell_s", "every_s"), [(20, 40), (30, 60), (30, 180), (40, 300), (40, 900)])
-def test_a_flicker_that_takes_no_notice_of_treatment_halts_nothing(spell_s, every_s):
-    run = live(LIMITED, lambda second, *_: 0.5 * (second > 600 and second % every_s < spell_s), 6 * 3600)
+@pytest.mark.parametrize(("episode_s", "every_s"), [(20, 40), (30, 60), (30, 180), (40, 300), (40, 900)])
+def test_a_flicker_that_takes_no_notice_of_treatment_halts_nothing(episode_s, every_s):
+    run = live(LIMITED, lambda second, *_: 0.5 * (second > 600 and second % every_s < episode_s), 6 * 3600)
     assert run.spans_s and run.trip is None
 
 

@@ -74,7 +74,7 @@ def test_it_stays_on_control_until_the_servers_have_had_time_to_decide():
 async def test_a_grant_carries_the_threshold(metric, usual, limit):
     rig = await beside_another(lambda *_: usual, metric)
     await rig.run_until(600)
-    (threshold,) = Schedule(rig.catalog.history("x")).grant("a", rig.world.now_us).thresholds
+    (threshold,) = Schedule(rig.catalog.record_of("x")).grant("a", rig.world.now_us).thresholds
     assert threshold.metric == "m" and threshold.limit == pytest.approx(limit, 0.2)
 
 
@@ -95,4 +95,4 @@ async def test_a_nodes_own_suspension_becomes_its_clusters_once_and_stands_in_th
     await rig.run_until(1200)
     (one,) = suspensions(rig)
     assert one.trip.rule == rule
-    assert one.by_node and one.until_us and rig.catalog.history("x").suspicion() == one
+    assert one.by_node and one.until_us and rig.catalog.record_of("x").suspicion() == one

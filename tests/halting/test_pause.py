@@ -11,12 +11,12 @@ from switchback.schedule.grants import Schedule
 from switchback.schedule.pause_costs import cost_of
 from switchback.schedule.pauses import Pause
 from switchback.schedule.suspensions import Suspension, Trip
-from switchback.schedule.versions import History, decode_history
+from switchback.schedule.versions import ExperimentRecord, decode_record
 from switchback.server.core import admissions_of
+from switchback.server.halting.halt_status import halt_status_of
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import AskedHalt, Halts
-from switchback.server.results.reach import reach_of
-from switchback.server.watch.rules.exposure import Exposure
+from switchback.server.watch.rules.on_treatment import OnTreatment
 from switchback.wire.limits import MAX_LABEL_CHARACTERS
 from switchback.wire.messages import Halted, Refuse
 from switchback.wire.stamp import Status
@@ -31,33 +31,37 @@ from verification.simulation.pausing import unconfirmed
 HOUR = 3600 * S
 PAUSE = Pause(id="p", from_us=T0 + HOUR, by="me", reason="paged")
 HARM = Suspension(
-    trip=Trip(metric="ms", rule="twice_as_bad"), from_us=T0 + S, witness="a", treated_us=T0, harmed_us=T0
+    trip=Trip(metric="ms", rule="twice_as_bad"),
+    from_us=T0 + S,
+    worst_cluster="a",
+    treated_us=T0,
+    harmed_us=T0,
 )
 
 
 def running(**fields):
     planned = experiment(**{"start_us": T0, "block_us": HOUR, "blocks": 400} | fields)
-    return replace(History.begin(planned), horizon=planned.blocks)
+    return replace(ExperimentRecord.begin(planned), horizon=planned.blocks)
 
 
-def paused(history=None, **fields):
-    return changes.pause(history or running(), replace(PAUSE, **fields), PAUSE.from_us)
+def paused(record=None, **fields):
+    return changes.pause(record or running(), replace(PAUSE, **fields), PAUSE.from_us)
 
 
-def resumed(history, request=""):
-    return changes.resume({}, history, T0 + 2 * HOUR, "you", request)
+def resumed(record, request=""):
+    return changes.resume({}, record, T0 + 2 * HOUR, "you", request)
 
 
-def grant(history, cluster="a"):
-    return Schedule(history).grant(cluster, T0 + 3 * HOUR)
+def grant(record, cluster="a"):
+    return Schedule(record).grant(cluster, T0 + 3 * HOUR)
 
 
 def test_only_the_clusters_that_match_are_paused():
-    history = paused(clusters=("a*",))
-    assert decode_history(history.stored()) == history
-    assert (grant(history).expires_us, grant(history).pauses) == (0, ("eviction/p",))
-    assert grant(history, "b") == grant(running(), "b")
-    assert grant(resumed(history)) == replace(grant(running()), lifted=("eviction/p",))
+    record = paused(clusters=("a*",))
+    assert decode_record(record.stored()) == record
+    assert (grant(record).expires_us, grant(record).pauses) == (0, ("eviction/p",))
+    assert grant(record, "b") == grant(running(), "b")
+    assert grant(resumed(record)) == replace(grant(running()), lifted=("eviction/p",))
 
 
 def test_the_watch_and_a_person_cannot_lift_each_other_s_stop():
@@ -86,10 +90,10 @@ def test_a_short_pause_does_not_end_a_longer_one():
 
 
 def test_any_number_of_pauses_leaves_the_history_and_the_grant_small():
-    history = running()
+    record = running()
     for number in range(600):
-        history = resumed(paused(history, id=f"p{number}", reason="x" * 300))
-    assert len(history.stored()) < 200_000 and len(grant(history).lifted) == 8
+        record = resumed(paused(record, id=f"p{number}", reason="x" * 300))
+    assert len(record.stored()) < 200_000 and len(grant(record).lifted) == 8
 
 
 def test_the_longest_names_still_differ_and_fit_a_receipt():
@@ -100,21 +104,21 @@ def test_the_longest_names_still_differ_and_fit_a_receipt():
 
 
 def test_the_watch_takes_no_paused_time_for_time_on_treatment():
-    history = paused(from_us=T0)
-    exposure = Exposure(history.versions[0])
-    exposure.advance(history, T0 + HOUR)
-    assert not exposure.treated.any() and exposure.stays_us(0, T0, T0 + 2 * HOUR) == []
-    exposure.advance(resumed(history), T0 + 4 * HOUR - 1)
-    assert exposure.stays_us(0, T0, T0 + 4 * HOUR)[0][0] >= T0 + 2 * HOUR
+    record = paused(from_us=T0)
+    on_treatment = OnTreatment(record.versions[0])
+    on_treatment.advance(record, T0 + HOUR)
+    assert not on_treatment.treated.any() and on_treatment.stays_us(0, T0, T0 + 2 * HOUR) == []
+    on_treatment.advance(resumed(record), T0 + 4 * HOUR - 1)
+    assert on_treatment.stays_us(0, T0, T0 + 4 * HOUR)[0][0] >= T0 + 2 * HOUR
 
 
 def test_it_says_what_a_broken_hold_costs():
     planned = running(coin="mixed", block_us=HOUR // 3, blocks=1008, hold_us=4 * HOUR).experiment
-    history = replace(History.begin(planned), horizon=1008)
-    (run,), grid = Schedule(history).runs("a", 0, 1008), history.experiment
+    record = replace(ExperimentRecord.begin(planned), horizon=1008)
+    (run,), grid = Schedule(record).runs("a", 0, 1008), record.experiment
     first = next(first for first, length in run.holds if length > 1 and run.arms[first])
     at_us = grid.start_of(first + 1)
-    text = cost_of(history, replace(PAUSE, from_us=at_us, clusters=("a",)), at_us + 1)
+    text = cost_of(record, replace(PAUSE, from_us=at_us, clusters=("a",)), at_us + 1)
     assert "at least 1 pair of blocks (40m)" in text and "breaks 1 long hold on treatment" in text
     assert "hold" not in cost_of(running(hold_us=0), PAUSE, PAUSE.from_us + 1)
 
@@ -232,7 +236,9 @@ async def test_a_halt_says_why_it_passed_over_each_node():
     late = world.node(CLUSTER)
     await asyncio.sleep(3)
     server = world.install.owner(CLUSTER).server
-    reach = reach_of(server.shards[CLUSTER], [server.core.catalog.history("alpha")], explained="alpha")
+    reach = halt_status_of(
+        server.shards[CLUSTER], [server.core.catalog.record_of("alpha")], explained="alpha"
+    )
     assert {each.node: each.why for each in reach.passed_over} == {
         app.client.name: "receipt",
         cache.client.name: "receipt",

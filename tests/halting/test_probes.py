@@ -8,7 +8,7 @@ import pytest
 
 from switchback.schedule.assignment import arms
 from switchback.schedule.suspensions import Probe, Stage, Suspension
-from switchback.schedule.versions import History, decode_history
+from switchback.schedule.versions import ExperimentRecord, decode_record
 from switchback.server.watch.rules import probes
 from switchback.server.watch.rules.stages import TRANSITIONS, Event, stage_of
 from switchback.server.watch.rules.suspending import Suspender
@@ -45,28 +45,30 @@ def test_the_bet_is_fair_when_the_draw_has_gaps(harmed_s):
 def test_a_long_rest_ends_where_the_schedule_leaves_the_harm_time_to_return(seed):
     """Each trial that the schedule cuts short costs a harm, and proves nothing."""
     plan = layout.experiment(1, (60, 30), 14, seed, ("error",), hold_us=0)
-    (cluster,), history = plan.weights, History.begin(plan)
-    suspender = Suspender(history.versions[0], 0)
+    (cluster,), record = plan.weights, ExperimentRecord.begin(plan)
+    suspender = Suspender(record.versions[0], 0)
     probe = Probe(ages_us=(1800 * S,) * 2, odds=0.5, rest_us=(S, 6 * 3600 * S))
     times = {"from_us": 0, "treated_us": -1800 * S, "harmed_us": 0, "recovered_us": 0}
-    one = Suspension(trip=suspender.signals[0].trip, witness=cluster, stage="resting", probe=probe, **times)
-    history, nothing = (
-        msgspec.structs.replace(history, suspensions=(one,)),
+    one = Suspension(
+        trip=suspender.signals[0].trip, worst_cluster=cluster, stage="resting", probe=probe, **times
+    )
+    record, nothing = (
+        msgspec.structs.replace(record, suspensions=(one,)),
         np.zeros((3, 1, len(suspender.signals))),
     )
-    looks = (suspender.look(history, nothing, at_us) for at_us in range(S, 6 * 3600 * S, 30 * S))
+    looks = (suspender.look(record, nothing, at_us) for at_us in range(S, 6 * 3600 * S, 30 * S))
     resumed_us = next(filter(None, (each.suspensions[0].until_us for each in looks)))
     assert all(arms(plan.design, cluster, plan.block_at(resumed_us + us), 1)[0] for us in (0, 1800 * S))
 
 
 @pytest.mark.parametrize(("metric", "pays"), [(PLAIN, True), (LIMITED, False)])
 def test_the_end_of_a_long_hover_at_a_limit_pays_nothing(metric, pays):
-    history, at_us = live(metric, from_second(0), 0).history, T0 + 6000 * S
-    suspender, probe = Suspender(history.versions[0], at_us), Probe(ages_us=(1000 * S,), odds=0.4)
+    record, at_us = live(metric, from_second(0), 0).record, T0 + 6000 * S
+    suspender, probe = Suspender(record.versions[0], at_us), Probe(ages_us=(1000 * S,), odds=0.4)
     times = {"from_us": at_us, "treated_us": T0, "harmed_us": T0 + 1000 * S, "recovered_us": at_us}
-    one = Suspension(trip=suspender.signals[0].trip, witness="c00", probe=probe, **times)
-    history = msgspec.structs.replace(history, suspensions=(one,))
-    (after,), _ = suspender.look(history, np.zeros((3, 1, len(suspender.signals))), at_us + 30 * S)
+    one = Suspension(trip=suspender.signals[0].trip, worst_cluster="c00", probe=probe, **times)
+    record = msgspec.structs.replace(record, suspensions=(one,))
+    (after,), _ = suspender.look(record, np.zeros((3, 1, len(suspender.signals))), at_us + 30 * S)
     assert after.stage == "resting" and (after.probe.odds > probe.odds) == pays
 
 
@@ -82,7 +84,7 @@ async def test_a_resumption_that_came_late_pays_no_more_than_its_delay_is_worth(
 
 def test_an_equal_harm_in_the_rest_loses_the_bets_so_far():
     run = live(PLAIN, lambda second, *_: 30 if 600 <= second < 700 or 740 <= second < 1000 else 10, 1000)
-    (one,) = run.history.suspensions
+    (one,) = run.record.suspensions
     assert one.probe.odds == 0 and one.probe.comes_anyway and not one.suspect
 
 
@@ -110,9 +112,9 @@ def test_a_suspension_from_the_last_release_has_a_stage(more, stage):
 
 
 def test_the_test_is_stored_whole_and_none_of_its_numbers_is_public():
-    history = live(PLAIN, from_second(600), 3600).history
-    assert decode_history(history.stored()) == history and history.suspensions[-1].probe.size
-    assert {one.probe for one in history.public().suspensions} == {Probe()}
+    record = live(PLAIN, from_second(600), 3600).record
+    assert decode_record(record.stored()) == record and record.suspensions[-1].probe.size
+    assert {one.probe for one in record.public().suspensions} == {Probe()}
 
 
 async def test_a_takeover_in_each_rest_changes_no_decision():

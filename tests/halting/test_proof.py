@@ -17,7 +17,7 @@ def test_an_outage_at_the_start_that_control_has_too_halts_nothing():
 
 
 @pytest.mark.parametrize(("outage_from_s", "halts"), [(-40, False), (-15, False), (0, True)])
-async def test_a_limit_that_was_broken_before_the_start_takes_a_second_spell(outage_from_s, halts):
+async def test_a_limit_that_was_broken_before_the_start_takes_a_second_episode(outage_from_s, halts):
     rig = Rig(lambda second, *_: {"x": (100, float(outage_from_s <= second - 120 < 25))})
     await rig.catalog.create(plan("other", 0, {"x": PLAIN}, first="C", auto_halt=False))
     await rig.catalog.create(plan("x", 120, {"x": LIMITED}))
@@ -31,11 +31,11 @@ def test_an_outage_that_begins_inside_the_first_report_is_not_from_the_start(fai
         parts = [[each.read({"x": (count, total)}, 5) for each in suspender.signals]]
         return np.array(parts, float).transpose(2, 0, 1)
 
-    history = live(LIMITED, melts(0), 0).history
-    suspender = Suspender(history.versions[0], T0)
+    record = live(LIMITED, melts(0), 0).record
+    suspender = Suspender(record.versions[0], T0)
     suspender.first_moment.missed = reading(500, failed_at_first)
     for second, failed in (10, 200 + failed_at_first), (20, 1000):
-        suspensions, _ = suspender.look(history, reading(1000, failed), T0 + second * S)
+        suspensions, _ = suspender.look(record, reading(1000, failed), T0 + second * S)
     assert (suspensions[0].harmed_us == T0) == from_the_start
 
 
@@ -63,7 +63,7 @@ async def test_of_two_experiments_that_begin_together_only_the_harmful_one_halts
     await rig.catalog.create(plan(risky, 120, {"x": metric}))
     await rig.run_until(4000 + 25 * after_s)
     assert list(rig.trips) == [risky]
-    assert not rig.catalog.history("harmless").suspended(rig.world.now_us)
+    assert not rig.catalog.record_of("harmless").suspended(rig.world.now_us)
 
 
 def is_only_learning(suspension):
@@ -75,7 +75,7 @@ async def test_a_treatment_that_cuts_misses_loses_no_traffic(listed):
     rig = Rig(lambda at, _, treated: {"ms": (100, 5.5), "miss_ms": (5 if treated and at > 600 else 40, 99.5)})
     await rig.catalog.create(plan("x", 0, {"miss_ms": PLAIN} | listed))
     await rig.run_until(1200)
-    (learning,) = rig.catalog.history("x").suspensions
+    (learning,) = rig.catalog.record_of("x").suspensions
     assert is_only_learning(learning)
 
 
@@ -125,7 +125,7 @@ async def test_an_outage_keeps_two_experiments_off_treatment_only_for_minutes(ou
         await rig.catalog.create(plan(name, 0, {"x": LIMITED}))
     await rig.run_until(7200 + outage_s + 400)
     for name in "first", "second":
-        (one,) = rig.catalog.history(name).suspensions
+        (one,) = rig.catalog.record_of(name).suspensions
         assert one.until_us and not rig.trips
 
 
@@ -148,7 +148,7 @@ async def test_harmful_experiments_that_are_suspended_together_excuse_each_other
         await rig.catalog.create(plan(name, 120, {"x": metric}, name))
     await rig.run_until(1920)
     assert set(rig.trips) == set("abc")
-    assert not any(one.confounded for name in "abc" for one in rig.catalog.history(name).suspensions[1:])
+    assert not any(one.confounded for name in "abc" for one in rig.catalog.record_of(name).suspensions[1:])
 
 
 @pytest.mark.parametrize("clusters", [1, 4])

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from switchback.server.watch.growth import Differences, ShardTotals
+from switchback.server.watch.deltas import Differences, ShardTotals
 from switchback.server.watch.rules.before import Before
 from switchback.server.watch.rules.signals import signals_of
 from switchback.server.watch.rules.suspending import Suspender
@@ -43,7 +43,7 @@ def test_traffic_that_is_never_suspended(requests, every_s):
 def test_traffic_that_halves_for_good_is_suspended_only_once(every_s):
     run = live(PLAIN, steady, 6000, lambda second, *_: 55 if second >= 600 else 100, every_s=every_s)
     ((began_s, ended_s),) = run.spans_s
-    assert ended_s - began_s == 3600 and run.history.suspicion() is None
+    assert ended_s - began_s == 3600 and run.record.suspicion() is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Hangs that heal slowly look the same.")
@@ -61,7 +61,7 @@ def cut_off(second, *_):
 def test_a_healthy_cluster_that_was_cut_off_is_soon_cleared():
     run = live(PLAIN, steady, 3000, cut_off)
     ((_, ended_s),) = run.spans_s
-    assert ended_s <= 1320 and not run.trip and run.history.suspicion() is None
+    assert ended_s <= 1320 and not run.trip and run.record.suspicion() is None
 
 
 def test_a_healthy_cluster_that_was_cut_off_is_cleared_by_its_backlog():
@@ -87,14 +87,12 @@ def test_a_backlog_does_not_clear_an_earlier_hang():
         return 0 if 1800 <= second < 1850 else cut_off(second - 1800)
 
     run = live(PLAIN, steady, 3300, requests)
-    assert len(run.spans_s) == 2 and run.history.suspicion() == run.history.suspensions[0]
+    assert len(run.spans_s) == 2 and run.record.suspicion() == run.record.suspensions[0]
 
 
 @pytest.mark.parametrize(("rate", "why"), [(None, "outage of the metrics store"), (0, "vanished")])
 def test_reports_that_stop_are_not_said_to_be_requests_that_vanished(rate, why):
-    (one,) = live(
-        PLAIN, steady, 900, lambda at, *_: 100 if at < 600 else rate, every_s=30
-    ).history.suspensions
+    (one,) = live(PLAIN, steady, 900, lambda at, *_: 100 if at < 600 else rate, every_s=30).record.suspensions
     assert why in one.why and why in str(one)
 
 
@@ -131,7 +129,7 @@ def test_a_slowdown_gets_only_one_washout():
     assert run.spans_s[0][0] == 1800 and run.trip and 5 * len(run.treated_s) <= 2100
 
 
-def test_harm_that_is_slow_to_heal_and_keeps_no_time_is_halted_after_a_few_spells():
+def test_harm_that_is_slow_to_heal_and_keeps_no_time_is_halted_after_a_few_episodes():
     random, failed_s = np.random.default_rng(0), []
     state = {"due_s": 900, "until_s": 0}
 
@@ -176,15 +174,15 @@ def test_harm_from_every_flip_that_is_slow_to_heal_is_halted_within_an_hour_of_i
 
 def test_half_a_hang_from_the_first_moment_is_known_by_what_came_before():
     """The first look hears nothing, so the hang seems to get better."""
-    history = live(PLAIN, steady, 0, washout_us=1800 * S).history
-    suspender = Suspender(history.versions[0], T0)
+    record = live(PLAIN, steady, 0, washout_us=1800 * S).record
+    suspender = Suspender(record.versions[0], T0)
     before = Before(1, suspender.signals, T0, T0)
     before.add(0, T0 // (60 * S) - 1, {"x": (6000, 120_000)})
     suspender.monitor.recall_before(before)
     for second in range(5, 125, 5):
         count = 250.0 * (second > 5)
         reading = np.array([[each.read({"x": (count, 20 * count)}, 5) for each in suspender.signals]])
-        suspensions, _ = suspender.look(history, reading.transpose(2, 0, 1), T0 + second * S)
+        suspensions, _ = suspender.look(record, reading.transpose(2, 0, 1), T0 + second * S)
     assert [one.trip.rule for one in suspensions] == ["traffic_vanished"]
 
 
@@ -203,11 +201,11 @@ def test_a_late_watch_dates_harm_from_the_start_only_if_what_it_missed_was_as_ba
         parts = [[each.read({"x": (count, total)}, 5) for each in suspender.signals]]
         return np.array(parts, float).transpose(2, 0, 1)
 
-    history = live(LIMITED, steady, 0).history
-    suspender = Suspender(history.versions[0], T0 + 30 * S)
+    record = live(LIMITED, steady, 0).record
+    suspender = Suspender(record.versions[0], T0 + 30 * S)
     suspender.first_moment.missed = reading(*missed)
     for second in range(35, 65, 5):
-        suspensions, _ = suspender.look(history, reading(500, 250), T0 + second * S)
+        suspensions, _ = suspender.look(record, reading(500, 250), T0 + second * S)
     assert (suspensions[0].harmed_us == T0) == from_the_start
 
 
@@ -231,8 +229,8 @@ def test_grave_harm_in_a_washout_is_suspended_once_it_has_stopped_falling(worst,
 
 
 def test_a_watch_that_takes_over_harm_suspends_at_its_second_report():
-    history = live(PLAIN, steady, 0).history
-    suspender = Suspender(history.versions[0], T0 + 600 * S)
+    record = live(PLAIN, steady, 0).record
+    suspender = Suspender(record.versions[0], T0 + 600 * S)
 
     def reading(count, mean):
         parts = [[each.read({"x": (count, count * mean)}, 10) for each in suspender.signals]]
@@ -240,7 +238,7 @@ def test_a_watch_that_takes_over_harm_suspends_at_its_second_report():
 
     suspender.monitor.recall(reading(1000, 20))
     for second in 610, 620:
-        suspensions, _ = suspender.look(history, reading(1000, 80), T0 + second * S)
+        suspensions, _ = suspender.look(record, reading(1000, 80), T0 + second * S)
     assert suspensions
 
 

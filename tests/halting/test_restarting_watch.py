@@ -50,7 +50,7 @@ async def test_a_watch_that_lasts_takes_its_scores_away_and_stops_writing():
     await rig.run_until(600)
     await restart_until(rig, 640)
     await rig.run_until(800)
-    stored = await UsualLevels(rig.world.store).read(rig.catalog.history("x"), rig.world.now_us)
+    stored = await UsualLevels(rig.world.store).read(rig.catalog.record_of("x"), rig.world.now_us)
     assert not stored.scores and stored.at_us <= T0 + 700 * S
 
 

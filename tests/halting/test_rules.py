@@ -7,7 +7,7 @@ import pytest
 
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import Metric
-from switchback.schedule.versions import History, Trip
+from switchback.schedule.versions import ExperimentRecord, Trip
 from switchback.server.watch.rules.comparisons import KeptWindows, follows_the_coin
 from switchback.server.watch.rules.recent import RecentBlocks
 from switchback.wire.stamp import Arm
@@ -22,7 +22,7 @@ def watch(metric, rate, clusters=2, blocks=16, requests=lambda arm: 500, **chang
     plan = experiment(
         weights=weights, block_us=600 * S, metrics={"x": metric}, primary="x", **{"coin": "matched"} | changes
     )
-    recent = RecentBlocks(History.begin(plan).versions[0])
+    recent = RecentBlocks(ExperimentRecord.begin(plan).versions[0])
     for block in range(blocks):
         for number, cluster in enumerate(weights):
             arm = Arm(arms(plan.design, cluster, block, 1)[0])
@@ -130,7 +130,7 @@ def test_a_periodic_job_halts_hardly_any_harmless_experiment(coin, clusters, bus
 def test_fewer_values_of_the_primary_are_not_fewer_requests():
     def trip(requests):
         plan = experiment(coin="matched", metrics={"x": PLAIN}, primary="x")
-        recent = RecentBlocks(History.begin(plan).versions[0])
+        recent = RecentBlocks(ExperimentRecord.begin(plan).versions[0])
         for block, cluster in product(range(16), plan.weights):
             arm = Arm(arms(plan.design, cluster, block, 1)[0])
             misses = 50 if arm else 400

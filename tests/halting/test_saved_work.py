@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import Metric
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.watch.rules.recent import RecentBlocks
 from switchback.wire.stamp import Arm
 from tests.halting.watch_rig import Rig, plan
@@ -37,7 +37,7 @@ async def test_a_treatment_that_saves_work_is_not_suspended_through_a_takeover_a
     rig = await counting(usual, treated)
     await rig.run_until(700)
     rig.move_watch()
-    await rig.catalog.edit(replace(rig.catalog.history("x").experiment, weights={"a": 1.0}))
+    await rig.catalog.edit(replace(rig.catalog.record_of("x").experiment, weights={"a": 1.0}))
     await rig.run_until(1500)
     assert not rig.suspended_s("x")
 
@@ -59,7 +59,7 @@ async def test_a_steady_count_that_is_not_the_busiest_hides_no_hang():
 @pytest.mark.parametrize(("requests", "halts"), [((6000, 6000), False), ((6000, 300), True), ((1, 1), True)])
 def test_sealed_blocks_halt_for_fewer_queries_unless_the_requests_hold(requests, halts):
     planned = experiment(coin="matched", metrics=METRICS, primary="ms")
-    recent = RecentBlocks(History.begin(planned).versions[0])
+    recent = RecentBlocks(ExperimentRecord.begin(planned).versions[0])
     for block, cluster in product(range(16), planned.weights):
         arm = Arm(arms(planned.design, cluster, block, 1)[0])
         counts = {"ms": requests[arm], "other_ms": 6000 if arm else 120_000}

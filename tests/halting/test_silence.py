@@ -32,7 +32,7 @@ def test_a_healthy_cluster_that_is_cut_off_again_and_again_is_not_halted():
         return cut_off(second - max(at for at in (0, 1900, 4400, 6100, 9000) if at <= second))
 
     run = live(PLAIN, steady, 16_000, requests)
-    assert len(run.spans_s) > 1 and not run.trip and run.history.suspicion() is None
+    assert len(run.spans_s) > 1 and not run.trip and run.record.suspicion() is None
 
 
 def drained_in_its_trial(mean, suffering, seconds):
@@ -48,7 +48,7 @@ def drained_in_its_trial(mean, suffering, seconds):
 
 def test_a_trial_begins_again_in_another_cluster_that_showed_the_harm():
     early, late = (drained_in_its_trial(incident(1800, 1845, 0.5), (0, 2), s) for s in (6400, 7000))
-    assert early.history.suspensions[0].suspect and not late.history.suspensions[0].suspect
+    assert early.record.suspensions[0].suspect and not late.record.suspensions[0].suspect
 
 
 def test_a_harm_that_returns_in_the_other_cluster_still_halts():
@@ -66,7 +66,7 @@ def test_a_harm_that_returns_in_the_other_cluster_still_halts():
     ids=["shared", "alone"],
 )
 def test_a_cluster_that_is_drained_in_its_trial_holds_up_no_verdict(suffering):
-    assert drained_in_its_trial(incident(1800, 1845, 0.5), suffering, 25_000).history.suspicion() is None
+    assert drained_in_its_trial(incident(1800, 1845, 0.5), suffering, 25_000).record.suspicion() is None
 
 
 def without_a_region(others_take_it, is_drained=lambda at, _: at >= 1800):
@@ -80,18 +80,18 @@ def without_a_region(others_take_it, is_drained=lambda at, _: at >= 1800):
 
 def test_traffic_that_is_moved_away_suspends_only_the_clusters_that_it_left():
     run = without_a_region(others_take_it=True)
-    assert {name for one in run.history.suspensions for name in one.clusters or "*"} == {"c00", "c02", "c04"}
+    assert {name for one in run.record.suspensions for name in one.clusters or "*"} == {"c00", "c02", "c04"}
     assert not run.trip
 
 
 def test_traffic_that_turns_up_nowhere_suspends_every_cluster():
-    first = without_a_region(others_take_it=False).history.suspensions[0]
+    first = without_a_region(others_take_it=False).record.suspensions[0]
     assert not first.clusters
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A hang sends the same numbers.")
 def test_traffic_that_leaves_the_experiment_costs_its_other_clusters_under_an_hour():
-    assert without_a_region(others_take_it=False).history.suspensions[0].until_us
+    assert without_a_region(others_take_it=False).record.suspensions[0].until_us
 
 
 def test_a_treatment_that_makes_a_balancer_drain_its_clusters_is_halted():

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from switchback.schedule.assignment import arms
 from switchback.schedule.experiment import Metric
-from switchback.schedule.versions import History
-from switchback.server.watch.growth import Differences, Growth, ShardTotals
+from switchback.schedule.versions import ExperimentRecord
+from switchback.server.watch.deltas import Deltas, Differences, ShardTotals
 from switchback.server.watch.rules.suspending import Suspender
 from tests.schedule.world import T0, S, experiment
 
@@ -20,7 +20,7 @@ DAY_S = 86400
 
 @dataclass
 class Run:
-    history: History
+    record: ExperimentRecord
     trip: object = None
     ended_s: float = 0
     treated_s: list = field(default_factory=list)
@@ -30,7 +30,7 @@ class Run:
     def spans_s(self):
         return [
             ((one.from_us - T0) / S, one.until_us and (one.until_us - T0) / S)
-            for one in self.history.suspensions
+            for one in self.record.suspensions
         ]
 
 
@@ -50,13 +50,13 @@ def live(metric, mean, seconds, requests=lambda *_: 100, clusters=1, every_s=10,
     }
     plans = (experiment(weights=weights, seed=seed, **usual | changes) for seed in range(999))
     plan = next(p for p in plans if all(arms(p.design, name, 0, 1)[0] for name in list(weights)[::2]))
-    run, random = Run(History.begin(plan)), np.random.default_rng(1)
-    suspender = Suspender(run.history.versions[0], T0)
+    run, random = Run(ExperimentRecord.begin(plan)), np.random.default_rng(1)
+    suspender = Suspender(run.record.versions[0], T0)
     ages_s, unsent = [None] * clusters, np.zeros((clusters, 2))
     stalled = np.zeros(clusters, bool)
     for second in range(0, seconds, 5):
         for row, name in enumerate(weights):
-            off = row % 2 or any(one.covers(name) for one in run.history.suspended(T0 + second * S))
+            off = row % 2 or any(one.covers(name) for one in run.record.suspended(T0 + second * S))
             ages_s[row] = None if off else 0 if ages_s[row] is None else ages_s[row] + 5
             rate = requests(second, ages_s[row], row)
             count, level = random.poisson(5 * (rate or 0)), mean(second, ages_s[row], row)
@@ -68,11 +68,11 @@ def live(metric, mean, seconds, requests=lambda *_: 100, clusters=1, every_s=10,
         reading = np.array([[each.read({"x": row}, 5) for each in suspender.signals] for row in sent])
         run.ended_s = second + 5
         if second == takeover_s:
-            suspender = Suspender(run.history.versions[0], T0 + second * S)
+            suspender = Suspender(run.record.versions[0], T0 + second * S)
         suspensions, run.trip = suspender.look(
-            run.history, reading.transpose(2, 0, 1), T0 + run.ended_s * S, stalled=stalled
+            run.record, reading.transpose(2, 0, 1), T0 + run.ended_s * S, stalled=stalled
         )
-        run.history = replace(run.history, suspensions=suspensions)
+        run.record = replace(run.record, suspensions=suspensions)
         if run.trip:
             break
     return run
@@ -107,7 +107,7 @@ def test_an_incident_is_suspended_and_then_resumed(metric):
     run = live(metric, incident(600, 1200), 3000)
     ((began_s, ended_s),) = run.spans_s
     assert run.trip is None and 600 < began_s < 650 and 1200 < ended_s < 1320
-    assert run.history.suspicion() is None
+    assert run.record.suspicion() is None
 
 
 def test_a_lasting_change_becomes_usual_and_hides_no_later_harm():
@@ -128,23 +128,23 @@ def test_a_lasting_change_is_suspended_for_under_a_thousand_seconds():
 def test_treatment_does_not_resume_while_no_cluster_reports():
     run = live(PLAIN, lambda *_: 10, 25_000, lambda second, *_: 0 if 600 <= second < 24_000 else 100)
     ((_, ended_s),) = run.spans_s
-    assert 24_000 < ended_s < 24_300 and run.history.suspicion() is None
+    assert 24_000 < ended_s < 24_300 and run.record.suspicion() is None
 
 
 def test_a_cluster_that_is_drained_for_good_does_not_keep_its_suspension():
     run = live(PLAIN, lambda *_: 10, 23_000, lambda at, _, row: 100 * (at < 600 or row > 0), clusters=2)
     ((began_s, ended_s),) = run.spans_s
-    assert ended_s - began_s == 6 * 3600 and run.history.suspicion() is None
+    assert ended_s - began_s == 6 * 3600 and run.record.suspicion() is None
 
 
 def test_a_trial_on_a_cluster_that_reports_nothing_clears_no_suspicion():
     run = live(PLAIN, melts(1800), 29_000, lambda at, _, row: 100 * (at < 2400 or row > 0), clusters=2)
-    assert run.history.suspicion()
+    assert run.record.suspicion()
 
 
 def test_a_cluster_that_falls_silent_in_its_harm_clears_no_suspicion():
     run = live(PLAIN, melts(1800), 29_000, lambda at, _, row: 100 * (at < 1830 or row > 0), clusters=2)
-    assert run.history.suspicion().trip.rule == "twice_as_bad" and run.treated_s[-1] == 28_995
+    assert run.record.suspicion().trip.rule == "twice_as_bad" and run.treated_s[-1] == 28_995
 
 
 def test_a_trial_begins_again_when_its_cluster_reports_again():
@@ -152,7 +152,7 @@ def test_a_trial_begins_again_when_its_cluster_reports_again():
         def requests(at, _, row):
             return 100 * (not 2400 <= at < 29_000 or row > 0)
 
-        return live(PLAIN, incident(1800, 1845, 0.5), seconds, requests, clusters=2).history
+        return live(PLAIN, incident(1800, 1845, 0.5), seconds, requests, clusters=2).record
 
     assert until(32_000).suspicion() and until(33_500).suspicion() is None
 
@@ -218,7 +218,7 @@ def test_an_incident_in_one_cluster_interrupts_no_other():
     run = live(
         PLAIN, lambda second, _, row: 0.3 if row == 2 and 600 <= second < 900 else 0.01, 1200, clusters=6
     )
-    assert [one.clusters for one in run.history.suspensions] == [("c02",)] and len(run.treated_s) == 240
+    assert [one.clusters for one in run.record.suspensions] == [("c02",)] and len(run.treated_s) == 240
 
 
 def test_harm_from_the_first_moment_is_judged_by_the_other_clusters():
@@ -247,8 +247,8 @@ def test_a_backlog_after_a_restart_is_not_usual_traffic(backlog_s):
 
 def test_one_recovery_stands_in_the_way_of_shipping_until_treatment_has_outlasted_it():
     once = incident(600, 645, 0.5)
-    assert live(PLAIN, once, 1500).history.suspicion()
-    assert live(PLAIN, once, 2400).history.suspicion() is None
+    assert live(PLAIN, once, 1500).record.suspicion()
+    assert live(PLAIN, once, 2400).record.suspicion() is None
 
 
 @pytest.mark.parametrize(("last", "stands"), [(0.2, False), (0.6, True)])
@@ -256,9 +256,9 @@ def test_a_harm_like_two_that_were_dismissed_does_not_stand_in_the_way(last, sta
     def errors(at, *_):
         return last if 9000 <= at < 9045 else 0.2 if 600 <= at < 645 or 3000 <= at < 3045 else 0.01
 
-    history = live(PLAIN, errors, 9300).history
-    assert [one.stage for one in history.suspensions] == ["dismissed", "dismissed", "on_trial"]
-    assert bool(history.suspicion()) == stands
+    record = live(PLAIN, errors, 9300).record
+    assert [one.stage for one in record.suspensions] == ["dismissed", "dismissed", "on_trial"]
+    assert bool(record.suspicion()) == stands
 
 
 @pytest.mark.parametrize(
@@ -299,29 +299,29 @@ def test_growth_adds_up_shards_and_skips_one_that_has_moved():
     differences = Differences()
     assert differences.take([totals("a", 1, 0, 10), totals("a/80", 1, 0, 10)]) == {}
     assert differences.take([totals("a", 1, 4, 30), totals("a/80", 1, 4, 20)]) == {
-        "a": Growth({"x": (30, 15)}, 4)
+        "a": Deltas({"x": (30, 15)}, 4)
     }
     moved = [totals("a", 1, 8, 40), totals("a/80", 2, 8, 900), totals("a/80", 1, 8, 30)]
-    assert differences.take(moved) == {"a": Growth({"x": (10, 5)}, 2)}
-    assert differences.take([totals("a", 1, 8, 40)]) == {"a": Growth({"x": (0, 0)}, 0)}, "its disks are full"
+    assert differences.take(moved) == {"a": Deltas({"x": (10, 5)}, 2)}
+    assert differences.take([totals("a", 1, 8, 40)]) == {"a": Deltas({"x": (0, 0)}, 0)}, "its disks are full"
 
 
 def test_turning_the_rule_off_lifts_its_suspension():
     run = live(PLAIN, from_second(600), 650)
-    edited = run.history.extended(replace(run.history.experiment, auto_halt=False), T0)
+    edited = run.record.extended(replace(run.record.experiment, auto_halt=False), T0)
     (one,), _ = Suspender(edited.versions[1], T0).look(edited, np.zeros((3, 1, 0)), T0 + 700 * S)
     assert one.until_us == T0 + 700 * S
 
 
 def test_one_healthy_report_does_not_end_a_suspension_that_a_watch_has_taken_over():
-    history = live(LIMITED, incident(600, 630, 0.5), 630).history
-    suspender = Suspender(history.versions[0], T0 + 635 * S)
+    record = live(LIMITED, incident(600, 630, 0.5), 630).record
+    suspender = Suspender(record.versions[0], T0 + 635 * S)
     for second in range(635, 800, 5):
         reading = np.array([250.0 * (second > 635), 500, 500])[:, None, None].repeat(
             len(suspender.signals), 2
         )
-        history = replace(history, suspensions=suspender.look(history, reading, T0 + second * S).suspensions)
-    assert [one.until_us for one in history.suspensions] == [None]
+        record = replace(record, suspensions=suspender.look(record, reading, T0 + second * S).suspensions)
+    assert [one.until_us for one in record.suspensions] == [None]
 
 
 @pytest.mark.parametrize("metric", [PLAIN, LIMITED])
@@ -335,7 +335,7 @@ def test_after_six_hours_only_the_clusters_that_stay_broken_stay_suspended_until
         return 0.01 if not 600 <= second < 22_300 else 0.5 if row == 2 else 0.06
 
     run = live(PLAIN, errors, 23_000, clusters=4)
-    whole, rest = run.history.suspensions
+    whole, rest = run.record.suspensions
     assert (whole.clusters, rest.clusters, rest.from_us) == ((), ("c02",), whole.until_us)
     assert rest.until_us > T0 + 22_300 * S and not rest.probe.odds and not run.trip
 
@@ -343,11 +343,11 @@ def test_after_six_hours_only_the_clusters_that_stay_broken_stay_suspended_until
 @pytest.mark.parametrize("stage", ["withdrawn", "interrupted"])
 def test_a_suspension_lifts_in_time_though_the_watch_keeps_starting_afresh(stage):
     run = live(LIMITED, incident(600, 630, 0.5), 630)
-    history = replace(run.history, suspensions=(replace(*run.history.suspensions, stage=stage),))
+    record = replace(run.record, suspensions=(replace(*run.record.suspensions, stage=stage),))
     calm = np.array([5.0, 500, 500])[:, None, None]
     for second in range(635, 900, 5):
         if second % 10 == 5:
-            suspender = Suspender(history.versions[0], T0 + second * S)
+            suspender = Suspender(record.versions[0], T0 + second * S)
         reading = np.repeat(calm, len(suspender.signals), axis=2)
-        history = replace(history, suspensions=suspender.look(history, reading, T0 + second * S).suspensions)
-    assert history.suspensions[0].until_us
+        record = replace(record, suspensions=suspender.look(record, reading, T0 + second * S).suspensions)
+    assert record.suspensions[0].until_us

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.watch import usual_levels
 from switchback.server.watch.rules.suspending import Suspender
 from switchback.server.watch.rules.traffic import BIN_S, KEPT_BINS
@@ -42,16 +42,16 @@ async def test_a_takeover_in_the_first_seconds_of_a_harm_does_not_delay_its_susp
 
 def after_a_day():
     """One cluster's traffic follows the sun, one's is restless, and one has none."""
-    history = History.begin(plan("x", 0, {"m": PLAIN}, "abc"))
-    old, turns = Suspender(history.versions[0], T0), np.arange(KEPT_BINS) * BIN_S / 86400
+    record = ExperimentRecord.begin(plan("x", 0, {"m": PLAIN}, "abc"))
+    old, turns = Suspender(record.versions[0], T0), np.arange(KEPT_BINS) * BIN_S / 86400
     restless = np.random.default_rng(1).lognormal(5, 0.1, KEPT_BINS)
     old.monitor.traffic.recall_bins(np.array([100 + 60 * np.sin(2 * np.pi * turns), restless, 0 * turns]))
-    return history, old
+    return record, old
 
 
 def test_the_next_watch_knows_how_traffic_moved_in_the_last_day():
-    history, old = after_a_day()
-    StoredLevels.of(old, T0).give_to(new := Suspender(history.versions[0], T0), history)
+    record, old = after_a_day()
+    StoredLevels.of(old, T0).give_to(new := Suspender(record.versions[0], T0), record)
     before, after = old.monitor.traffic, new.monitor.traffic
     for traffic in before, after:
         traffic.learn(
@@ -62,8 +62,8 @@ def test_the_next_watch_knows_how_traffic_moved_in_the_last_day():
 
 
 async def test_the_levels_are_stored_though_the_day_does_not_fit(monkeypatch):
-    history, old = after_a_day()
+    record, old = after_a_day()
     stored, usual = StoredLevels.of(old, T0), UsualLevels(World().store)
     monkeypatch.setattr(usual_levels, "MAX_BYTES", len(stored.levels) + len(stored.day))
     await usual.write("x", stored)
-    assert (await usual.read(history, T0)).levels == stored.levels
+    assert (await usual.read(record, T0)).levels == stored.levels

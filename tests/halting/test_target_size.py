@@ -11,7 +11,7 @@ async def test_a_hundred_experiments_on_600_clusters_are_granted_with_no_limit_n
     catalog, size = world.server(), {"weights": clusters, "block_us": 1200 * S, "blocks": 1008}
     for name in (f"e{number}" for number in range(100)):
         one = experiment(name=name, control={name: 0}, treatment={name: 1}, **size)
-        check_share(Scope(("team-*",)), catalog.histories, one, world.now_us)
+        check_share(Scope(("team-*",)), catalog.records, one, world.now_us)
         await catalog.create(one)
     world.now_us = T0
     await catalog.refresh()

@@ -17,7 +17,7 @@ WENT = Suspension(
     trip=Trip(metric="latency_ms", rule="twice_as_bad"),
     from_us=PLAN.start_of(10) + 5,
     until_us=PLAN.start_of(11) + 5,
-    witness=FIRST,
+    worst_cluster=FIRST,
     treated_us=PLAN.start_of(10),
     harmed_us=PLAN.start_of(10),
     recovered_us=PLAN.start_of(10) + 9,
@@ -52,15 +52,15 @@ def test_harm_that_went_with_treatment_stops_a_launch_until_it_is_explained():
 
 
 def test_a_suspension_touches_its_own_clusters_and_blocks():
-    history = replace(BEGUN, suspensions=(replace(WENT, clusters=(FIRST,)),))
-    assert np.argwhere(touched(history, sorted(PLAN.weights), range(4, 20))).tolist() == [[0, 6], [0, 7]]
+    record = replace(BEGUN, suspensions=(replace(WENT, clusters=(FIRST,)),))
+    assert np.argwhere(touched(record, sorted(PLAN.weights), range(4, 20))).tolist() == [[0, 6], [0, 7]]
 
 
 def test_the_webhook_hears_of_a_suspension_once():
-    history = replace(BEGUN, webhook="https://example.com", suspensions=(replace(WENT, until_us=None),))
-    told = Announced().after_suspension(history, WENT.from_us)
+    record = replace(BEGUN, webhook="https://example.com", suspensions=(replace(WENT, until_us=None),))
+    told = Announced().after_suspension(record, WENT.from_us)
     assert [(event.event, event.trip) for event in told.undelivered] == [("suspended", WENT.trip)]
-    assert told.after_suspension(history, WENT.from_us + 1) == told
+    assert told.after_suspension(record, WENT.from_us + 1) == told
 
 
 @pytest.mark.parametrize("blocks", [2, PLAN.blocks - 2])

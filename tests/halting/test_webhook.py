@@ -31,9 +31,9 @@ async def announce(world):
     """As a server that has just started."""
     catalog, announcements = world.server(), Announcements(world.store)
     await catalog.read()
-    halted = partial(Announced.after_halt, history=catalog.history("eviction"), now_us=world.now_us)
+    halted = partial(Announced.after_halt, record=catalog.record_of("eviction"), now_us=world.now_us)
     await announcements.change("eviction", halted)
-    await webhook.try_delivery("eviction", catalog, announcements)
+    await webhook.try_delivery("eviction", catalog.record_of("eviction").webhook, "", catalog, announcements)
 
 
 async def test_servers_that_race_deliver_an_event_once(world, listener):
@@ -71,9 +71,9 @@ async def test_an_event_says_when_a_better_treatment_may_ship(listener):
     catalog, announced = World().server(), Announced()
     await catalog.create(experiment(), webhook=listener.url)
     for headline in ("Keep it running.", "Keep it running.", "Ship it.", "Ship it."):
-        announced = announced.after_results(catalog.history("eviction"), T0, "", "better", headline, False)
+        announced = announced.after_results(catalog.record_of("eviction"), T0, "", "better", headline, False)
     await catalog.halt("eviction")
-    events = announced.after_halt(catalog.history("eviction"), T0).undelivered
+    events = announced.after_halt(catalog.record_of("eviction"), T0).undelivered
     assert [(e.event, e.may_ship) for e in events] == [
         ("verdict", False),
         ("verdict", True),
@@ -86,7 +86,7 @@ async def test_events_follow_changes_and_have_a_bound(listener):
     await catalog.create(experiment(), webhook=listener.url)
 
     def after(announced, verdict, all_sealed=False):
-        return announced.after_results(catalog.history("eviction"), T0, "", verdict, "Do this.", all_sealed)
+        return announced.after_results(catalog.record_of("eviction"), T0, "", verdict, "Do this.", all_sealed)
 
     assert not after(Announced(), "undecided").undelivered
     ended = after(after(after(after(Announced(), "better"), "better"), "better", True), "better", True)
@@ -97,8 +97,8 @@ async def test_events_follow_changes_and_have_a_bound(listener):
 
 
 def test_no_number_of_suspensions_pushes_out_the_latest_verdict():
-    history, announced = Mock(webhook="https://example.com", trip=None), Announced()
+    record, announced = Mock(webhook="https://example.com", trip=None, experiment=experiment()), Announced()
     for kind in ["suspended", "verdict", *["suspended"] * 2 * MAX_UNDELIVERED]:
-        announced = announced._owing(kind, history, T0, "")
+        announced = announced._owing(kind, record, T0, "")
     kinds = [event.event for event in announced.undelivered]
     assert len(kinds) == MAX_UNDELIVERED and "verdict" in kinds

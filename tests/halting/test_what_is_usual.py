@@ -30,8 +30,8 @@ async def test_an_experiment_that_begins_inside_anothers_block_knows_what_is_usu
         await rig.catalog.halt("first", "")
     await rig.catalog.create(plan("second", 202, {"ms": PLAIN}))
     await rig.run_until(400)
-    spells_s = rig.suspended_s("second")
-    assert spells_s[0] <= 202 + within_s if within_s else not spells_s
+    episodes_s = rig.suspended_s("second")
+    assert episodes_s[0] <= 202 + within_s if within_s else not episodes_s
 
 
 @pytest.mark.parametrize("added", [{"weights": {"a": 1.0, "b": 1.0}}, {"metrics": {"ms": PLAIN, "y": PLAIN}}])
@@ -42,7 +42,7 @@ async def test_an_edit_forgets_nothing_usual(added):
     await rig.run_until(100)
     await rig.catalog.edit(replace(first, **added))
     await rig.run_until(300)
-    assert rig.catalog.history("x").versions[1].first_block == 2
+    assert rig.catalog.record_of("x").versions[1].first_block == 2
     assert 240 < rig.suspended_s("x")[0] <= 285
 
 
@@ -145,4 +145,4 @@ def test_a_cluster_that_began_on_treatment_is_judged_by_its_peers_only_if_their_
         return peers if row else own
 
     run = live(PLAIN, mean, 300, lambda at, _, row: 100 if row else 20 * (at >= 100), clusters=2)
-    assert any(one.trip.lacks != "usual" for one in run.history.suspensions) == is_harm
+    assert any(one.trip.lacks != "usual" for one in run.record.suspensions) == is_harm

@@ -10,7 +10,7 @@ import numpy as np
 from switchback.errors import UnavailableError
 from switchback.ledger.fold import OPENING_US, add_total, presence_of
 from switchback.schedule.assignment import arms
-from switchback.server.watch.growth import ShardTotals
+from switchback.server.watch.deltas import ShardTotals
 from switchback.server.watch.harm_watch import HarmWatch
 from tests.schedule.world import T0, S, World, experiment
 
@@ -68,7 +68,7 @@ class Rig:
         self.watch = self.watches[0]
 
     def suspended_s(self, name):
-        return [(one.from_us - T0) / S for one in self.catalog.history(name).suspensions]
+        return [(one.from_us - T0) / S for one in self.catalog.record_of(name).suspensions]
 
     async def run_until(self, end_s):
         """Nodes report every ten seconds."""
@@ -90,6 +90,9 @@ class Rig:
                 for name, trip in self.trips.items():
                     await self.catalog.halt(name, "", trip)
 
+    async def held_totals(self):
+        return {}
+
     async def of_install(self, watching=None):
         self.told = watching
         worked_us = (self.second + 60) * S
@@ -107,7 +110,7 @@ class Rig:
         ]
 
     async def seen_before(self, name):
-        return msgspec.json.encode(self.watch._lately.before(self.catalog.history(name)))
+        return msgspec.json.encode(self.watch._last_hour.before(self.catalog.record_of(name)))
 
     async def snapshot(self, *_):
         if self.reads_fail:
@@ -123,12 +126,12 @@ class Rig:
 
     def _record(self, cluster):
         now_us, treated, in_block = T0 + self.second * S, set(), False
-        for name, history in self.catalog.histories.items():
-            block = history.experiment.block_at(now_us)
-            held = history.version_at(block).experiment
-            if 0 <= block < history.blocks and cluster in held.weights:
-                in_block, off = True, any(one.covers(cluster) for one in history.suspended(now_us))
-                if history.halted_us is None and not off and arms(held.design, cluster, block, 1)[0]:
+        for name, record in self.catalog.records.items():
+            block = record.experiment.block_at(now_us)
+            held = record.version_at(block).experiment
+            if 0 <= block < record.blocks and cluster in record.clusters_at(block):
+                in_block, off = True, any(one.covers(cluster) for one in record.suspended(now_us))
+                if record.halted_us is None and not off and held.assignment()(cluster, block, 1)[0]:
                     treated.add(name)
         served = self._serve(self.second, cluster, treated) if in_block else {}
         self._kinds.add(tuple(name for name in served if not name.startswith("other")))
@@ -139,6 +142,6 @@ class Rig:
             total = self._random.binomial(count, mean) if mean <= 1 else count * mean
             before = self._totals[cluster][metric]
             self._totals[cluster][metric] = before[0] + count, before[1] + float(total)
-            for start_us in {history.experiment.start_us for history in self.catalog.histories.values()}:
+            for start_us in {record.experiment.start_us for record in self.catalog.records.values()}:
                 if start_us <= now_us < start_us + OPENING_US:
                     add_total(self._openings[cluster][start_us], metric, count, [float(total)])

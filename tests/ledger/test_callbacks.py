@@ -9,13 +9,13 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.lost import farewells
 from switchback.ledger.records import RESTORE, Join, Leave, Mark
 from switchback.ledger.seal import LATEST_FORMAT
+from switchback.server.halting.halt_status import halt_status_of
+from switchback.server.halting.unconfirmed import exposures
 from switchback.server.ingest.senders import Senders
-from switchback.server.results.exposure import exposures
-from switchback.server.results.reach import reach_of
 from switchback.wire.stamp import Arm
 from switchback.wire.vouch import CacheReport, DriverReport, Duty, Vouch
 from tests.ledger.driver import T0, Driver, S, plan, us
-from tests.reports.logs import history
+from tests.reports.logs import new_record
 
 
 class Cluster(Driver):
@@ -40,10 +40,10 @@ class Cluster(Driver):
         state = Ledger.restore(self.ledger.checkpoint()).state
         state.cluster = "a"
         senders = SimpleNamespace(agents=Senders().agents, by_stream=dict.fromkeys(connected))
-        return reach_of(SimpleNamespace(state=state, senders=senders))
+        return halt_status_of(SimpleNamespace(state=state, senders=senders))
 
     def holds_up_a_halt(self):
-        return [each.name for each in exposures(history(), [], [self.reach()], [], 0) if each.pending]
+        return [each.name for each in exposures(new_record(), [], [self.reach()], [], 0) if each.pending]
 
 
 def test_a_healthy_cache_leaves_only_its_flip_unconfirmed():
@@ -194,7 +194,7 @@ def test_a_shared_callback_that_goes_away_on_treatment_is_named_before_it_is_kno
     assert "LEFT ON TREATMENT" not in " ".join(cluster.reach("a").driver_troubles)
     said = " ".join(cluster.reach().driver_troubles)
     assert "MAY BE LEFT ON TREATMENT" in said and "kept on control" not in said
-    (exposure,) = (each for each in exposures(history(), [], [cluster.reach()], [], 0) if each.pending)
+    (exposure,) = (each for each in exposures(new_record(), [], [cluster.reach()], [], 0) if each.pending)
     assert "on control by hand, and run `switchback mark a a --gone`" in exposure.text
     cluster.report("a", (80, 90), shared=True, owed=False)
     assert "LEFT ON TREATMENT" not in " ".join(cluster.reach().driver_troubles)

@@ -125,7 +125,7 @@ async def test_an_old_retry_counts_once(monkeypatch, is_forgotten):
     await world.users.write("create", world.experiment("e", [CLUSTER], block_us=20 * S))
     first, second = await RawClient.join(world), await RawClient.join(world)
     await asyncio.sleep(5)
-    (plan,) = Schedule(world.histories()[0]).plans(CLUSTER, 0, true_us())
+    (plan,) = Schedule(world.records()[0]).plans(CLUSTER, 0, true_us())
     stamps, seqs, times_us = (Stamp("e", plan.version, 0, plan.arm, Status.CONFIRMED),), Counter(), {}
 
     async def send(client, groups, report=None):

@@ -18,7 +18,7 @@ from switchback.ledger.columns import Run, times_of
 from switchback.ledger.fold import Fold
 from switchback.ledger.values import MAX_MAGNITUDE, add_parts
 from switchback.wire._columns import planes
-from switchback.wire.batch import WIDTH_BYTES, Group
+from switchback.wire.batch import WIDTH_BYTES, Group, Packing
 from tests.ledger.keys import bucket_keys
 
 EDGES = [0.0, -0.0, 5e-324, -5e-324, 1e100, -1e100, math.nextafter(1e100, math.inf), math.nan, -math.inf]
@@ -73,7 +73,7 @@ def test_a_long_column_of_rounded_floats_is_summed_as_its_values_are(letter, kep
     values = ((codes.astype(np.uint64) + base) << shift).astype(f"<u{width}").view(f"<{letter}").tolist()
     sums = Sums(bytes([width]), b"", MAX_MAGNITUDE)
     sums.add(planes(codes.tobytes(), 2), 0, count, 0, 0, ((0, 0, 0), (16, shift, base)), 1)
-    valid, _, parts, buckets = sums.summary(0, 0)
+    valid, _, parts = sums.summary(0, 0, buckets := {})
     expected = summary_of("d", values)
     assert (valid, buckets) == (expected.valid, expected.buckets)
     assert sum(map(Fraction, parts)) == sum(map(Fraction, expected.parts))
@@ -115,6 +115,27 @@ def test_every_row_is_in_the_piece_of_its_time(shapes, cuts_us):
     assert found == dict(enumerate(expected))
 
 
+@given(
+    st.sampled_from([1, 8, 16, 32]),
+    st.sampled_from([0, 3, 2**32 - 2]),
+    st.sampled_from([0, 2, 31]),
+    st.sampled_from([1, 1000]),
+    st.integers(0, 99),
+)
+def test_a_long_group_is_cut_at_the_very_rows(code_bits, base, shift, tick_us, seed):
+    """Its times are added up in strides."""
+    random, count = np.random.default_rng(seed), 1500
+    codes = random.integers(0, 2**code_bits, count).astype("<u4")
+    data = planes(codes.tobytes(), 4)[: count * code_bits // 8]
+    data = data if code_bits > 1 else np.packbits(codes.astype(bool), bitorder="little").tobytes()
+    group = Group((), (), (), count, 0, 0, (Packing(code_bits, shift, base),), tick_us)
+    times_us = times_of([run := Run(group, data, 0, 0, 2**62)])
+    cuts_us = np.unique([0, *times_us[[256, 257, *random.integers(0, count, 2)]] + random.integers(0, 2, 4)])
+    (fold := Fold(cuts_us.tolist(), None)).add(run)
+    expected = Counter(cuts_us[np.searchsorted(cuts_us, times_us, side="right") - 1].tolist())
+    assert {piece.from_us: piece.rows for piece in fold.drain()} == expected
+
+
 def test_a_fold_asks_to_be_drained_before_it_is_large():
     fold, values = Fold([0], {"x"}), np.ldexp(1.0, np.arange(-1000, 300))
     data = bytes(4 * len(values)) + planes(values.tobytes(), 8)
@@ -139,8 +160,10 @@ def test_any_arguments_are_answered_or_refused(data, widths, cuts, numbers, pack
         sums = Sums(array("b", widths).tobytes(), cuts, MAX_MAGNITUDE)
         sums.add(data, *numbers[:4], tuple(packing), 1000)
         assert sum(rows for _, rows in sums.pieces()) == numbers[1]
-        valid, invalid, _, _ = sums.summary(*numbers[4:])
+        valid, invalid, _ = sums.summary(*numbers[4:], {})
         assert valid + invalid == dict(sums.pieces())[numbers[4]]
+        whole = Sums(array("b", widths).tobytes(), b"", MAX_MAGNITUDE)
+        assert whole.gather(sums, *numbers[4:]) <= sum(rows for _, rows in sums.pieces())
 
 
 def test_nothing_leaks():

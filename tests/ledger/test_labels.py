@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Join, Open
 from switchback.ledger.refold import Refold, everything, withdraw
-from switchback.ledger.seal import Doubt
+from switchback.ledger.seal import UnconfirmedSpan
 from switchback.ledger.shards import FIRST
 from switchback.schedule.plan import label_key
 from switchback.wire.batch import encode_batch
@@ -19,7 +19,7 @@ from tests.ledger.driver import T0, S, plan, rows, stamp
 from tests.ledger.test_split import Cluster
 
 PLAN = replace(plan(0), labels=(("route", ("a", "b=c", "unused")), ("tier", ("1",))))
-DOUBTS = (Doubt("cache", T0 + 20 * S, T0 + 31 * S),)
+DOUBTS = (UnconfirmedSpan("cache", T0 + 20 * S, T0 + 31 * S),)
 
 
 def delivered(splits, block=PLAN, labelled=True):

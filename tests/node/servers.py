@@ -76,7 +76,7 @@ class Platform:
         self.refuse_seq: int | None = None
         self.lose_answers = False
         self.refuses = False
-        self.redial_us = 0
+        self.redial_us = self.gather_us = 0
         self.has_owner: Callable[[], bool] = lambda: True
         """Without one, Pings are answered and all else waits."""
         self.tells_behind = True
@@ -104,7 +104,9 @@ class Platform:
         experiment = wire.ExperimentGrant(
             "eviction", self.start_us, self.block_us, self.lease_us, expires_us, self.halted, runs
         )
-        return wire.Grant(stream, self.revision, (experiment,), redial_us=self.redial_us)
+        return wire.Grant(
+            stream, self.revision, (experiment,), redial_us=self.redial_us, gather_us=self.gather_us
+        )
 
     def announce(self) -> None:
         self.revision += 1

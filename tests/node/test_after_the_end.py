@@ -3,7 +3,7 @@
 import asyncio
 
 from switchback.clock import SECOND_US as S
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.results.nodes import of_empty_clusters
 from switchback.wire.messages import Grant
 from tests.node.world import World
@@ -13,8 +13,8 @@ from verification.simulation.loop import simulated
 
 def test_status_blames_only_a_cluster_s_name_that_no_experiment_has_had():
     later = experiment(name="later", weights={"c": 1.0, "d": 1.0}, start_us=T0 + 9000 * S)
-    histories = {each.name: History.begin(each) for each in (experiment(), later)}
-    _, notice = of_empty_clusters(histories, {*"abcd"}, {"a", "c", "typo"}, T0 + 5000 * S)
+    records = {each.name: ExperimentRecord.begin(each) for each in (experiment(), later)}
+    _, notice = of_empty_clusters(records, {*"abcd"}, {"a", "c", "typo"}, T0 + 5000 * S)
     assert "covers the nodes in typo." in notice.text
 
 

@@ -40,6 +40,36 @@ def test_the_gil_stays_off_and_every_thread_s_requests_count_once(platform):
     assert sorted(platform.values()) == list(range(THREADS * EACH)) and not unrecorded(platform)
 
 
+VISITS = """
+import sys, threading, switchback
+from switchback.agent.middleware import WsgiMiddleware, current
+node = switchback.connect("cache-01")
+assert node.wait_ready(90)
+latest = []
+def app(environ, start_response):
+    latest[:] = [current()]
+    current().metrics["n"] = environ["n"]
+    start_response("200 OK", [("Content-Length", "2")])
+    return (list, iter)[environ["n"] % 2]([current().baggage()[:2].encode()])
+def serve(first, wrapped=WsgiMiddleware(app, node)):
+    for number in range(first, 8000, 4):
+        list(wrapped({"n": number, "HTTP_BAGGAGE": latest and latest[0].baggage()}, lambda *_: None))
+        latest[0].metrics |= {"other": 1}
+threads = [threading.Thread(target=serve, args=(index,)) for index in range(4)]
+for thread in threads:
+    thread.start()
+for thread in threads:
+    thread.join()
+assert node.close(90) and not sys._is_gil_enabled()
+"""
+
+
+def test_threads_that_use_each_other_s_visits_count_each_once(platform):
+    result = subprocess.run([PYTHON, "-c", VISITS], capture_output=True, text=True, timeout=300)
+    assert (result.returncode, result.stderr) == (0, "")
+    assert sorted(platform.values()) == list(range(8000))
+
+
 FORKS = """
 import os, select, signal, threading, switchback
 node = switchback.connect("cache-01")

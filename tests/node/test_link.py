@@ -40,6 +40,20 @@ async def test_a_long_outage_piles_up_no_empty_batches(fewer_than):
 
 
 @simulated
+async def test_ten_late_minutes_in_short_blocks_are_few_batches_and_every_row_counts():
+    with World() as world:
+        node = await world.ready_node()
+        world.set("cut")
+        await node.serve(600)
+        world.set("up")
+        await node.serve(4)
+        assert node.received.next_seq < 85
+        assert world.platform.now_us() - node.received.watermark_us < 1.1 * SECOND_US
+        assert await node.stream.close(5)
+        assert node.stream.stats().acknowledged == node.stream.stats().recorded == len(world.platform.rows())
+
+
+@simulated
 async def test_it_serves_before_any_server_is_up_and_corrects_the_times_later():
     with World() as world:
         world.set("dead")

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from switchback.clock import Fix, Interval
+from switchback.clock import Interval, TimeBounds
 from switchback.node.relayed import protocol
 from switchback.node.serving import ServingReports
 from switchback.node.stamper import FOREVER_US, Choice, GrantState
@@ -22,7 +22,7 @@ APPLIED = {"e": Choice(Arm.TREATMENT, {"pool": 2})}
 def granted(rules=RULES):
     run = GrantedRun(1, 0, b"\1\0", ({"pool": 1}, {"pool": 2}), rules)
     grant = ExperimentGrant("e", 0, 100 * S, 900 * S, 200 * S, False, (run,))
-    return GrantState((grant,), 1, Fix(0, Interval(0, 0), 0))
+    return GrantState((grant,), 1, TimeBounds(0, Interval(0, 0), 0))
 
 
 def unvouched(reports, from_s, to_s):
@@ -41,7 +41,7 @@ def test_a_process_answers_for_all_but_its_start_and_its_closing(applied_s, lost
     reports = ServingReports(10 * S)
     reports.review(GrantState(applied={}), 10 * S, 12 * S)
     reports.review(granted()._replace(applied=APPLIED), applied_s * S, 12 * S)
-    reports.review(GrantState(fix=granted().fix), 50 * S, FOREVER_US)
+    reports.review(GrantState(time_bounds=granted().time_bounds), 50 * S, FOREVER_US)
     assert unvouched([reports.report(None, last=True)], 9, 100) == lost
 
 

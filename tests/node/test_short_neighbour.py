@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 
-from switchback.clock import SECOND_US, Fix, Interval
+from switchback.clock import SECOND_US, Interval, TimeBounds
 from switchback.node.dating import Dating
 from switchback.wire.stamp import Status
 from tests.server.clients import CLUSTER, started
@@ -41,13 +41,13 @@ async def test_over_180_ms_only_the_short_blocks_lose_rows_to_the_clock(monkeypa
 
 
 def test_a_slight_contradiction_counts_only_for_the_experiment_near_whose_edge_the_batch_is():
-    fix = Fix(0, Interval(SECOND_US, SECOND_US + 1000))
-    dating = Dating(fix, 0, 50_000, (("short", 0, 50_000), ("long", 9 * SECOND_US, 5 * SECOND_US)))
+    time_bounds = TimeBounds(0, Interval(SECOND_US, SECOND_US + 1000))
+    dating = Dating(time_bounds, 0, 50_000, (("short", 0, 50_000), ("long", 9 * SECOND_US, 5 * SECOND_US)))
 
     def parted_by(error_us):
-        later = Fix(0, Interval(SECOND_US + error_us, SECOND_US + error_us + 1000))
+        later = TimeBounds(0, Interval(SECOND_US + error_us, SECOND_US + error_us + 1000))
         return dating.parted(lambda part: part.contradicted_by(later))
 
     assert parted_by(0) == ((), dating)
-    assert parted_by(10_000) == (("short",), Dating(fix, 9 * SECOND_US, 5 * SECOND_US))
+    assert parted_by(10_000) == (("short",), Dating(time_bounds, 9 * SECOND_US, 5 * SECOND_US))
     assert parted_by(100_000) == ((), None)

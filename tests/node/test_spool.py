@@ -389,7 +389,7 @@ async def test_a_batch_that_rots_on_disk_is_not_sent():
         node.folder.files[f"cuts-{entry.file:010}"][entry.offset_bytes + 800] ^= 1
         world.set("up")
         assert not await node.stream.flush(60)
-        assert (node.stream.stats().dropped, node.received.gaps) == (1000, 1)
+        assert (node.stream.stats().dropped, node.received.gaps) == (entry.count, 1) == (9500, 1)
 
 
 def test_0_7_0_leaves_this_release_s_spool_alone_and_its_own_is_read():

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from switchback.clock import SECOND_US, Fix, Interval
+from switchback.clock import SECOND_US, Interval, TimeBounds
 from switchback.node.stamper import GrantState, decide
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -23,7 +23,7 @@ GRANT = ExperimentGrant("e", BLOCK_US, BLOCK_US, SECOND_US, SECOND_US, False, (R
 
 def stamp_at(low_us: int, high_us: int, granted_us: int = 0, **changes) -> Stamp | None:
     grant = msgspec.structs.replace(GRANT, **changes)
-    return decide(GrantState((grant,), granted_us, Fix(0, Interval(low_us, high_us))), 0)[0]["e"].stamp
+    return decide(GrantState((grant,), granted_us, TimeBounds(0, Interval(low_us, high_us))), 0)[0]["e"].stamp
 
 
 def state(node) -> tuple[str, Status | None]:
@@ -65,7 +65,7 @@ def test_a_grant_expires_by_either_clock():
 @given(*[st.integers(0, 60_000)] * 3, st.integers(0, 12_000), st.integers(1, 60_000))
 def test_a_decision_holds_until_the_instant_that_it_names(low_us, at_us, expires_us, error_us, lease_us):
     grant = msgspec.structs.replace(GRANT, expires_us=expires_us, lease_us=lease_us)
-    knowledge = GrantState((grant,), 0, Fix(0, Interval(low_us, low_us + error_us)))
+    knowledge = GrantState((grant,), 0, TimeBounds(0, Interval(low_us, low_us + error_us)))
     decisions, until_us = decide(knowledge, at_us)
     assert until_us > at_us
     assert decide(knowledge, until_us - 1)[0] == decide(knowledge, (at_us + until_us) // 2)[0] == decisions
@@ -139,15 +139,15 @@ async def test_a_halt_is_not_undone_by_an_older_grant_or_by_another_stream_s():
         assert state(node) == ("control", Status.HALTED)
 
 
-@pytest.mark.parametrize(("opening", "is_taken"), [(0, True), (5, True), (1000, False), (None, False)])
+@pytest.mark.parametrize(("install_epoch", "is_taken"), [(0, True), (5, True), (1000, False), (None, False)])
 @simulated
-async def test_a_node_follows_the_install_back_from_a_restore_that_is_given_up(opening, is_taken):
+async def test_a_node_follows_the_install_back_from_a_restore_that_is_given_up(install_epoch, is_taken):
     with World() as world:
         platform = world.platform
         node = await world.ready_node()
-        before = msgspec.structs.replace(platform.grant(node.id), opening=opening)
+        before = msgspec.structs.replace(platform.grant(node.id), install_epoch=install_epoch)
         platform.halted = True
-        restored = msgspec.structs.replace(platform.grant(node.id), revision=1001, opening=1000)
+        restored = msgspec.structs.replace(platform.grant(node.id), revision=1001, install_epoch=1000)
         for grant in restored, before:
             platform.sessions[-1].send(grant)
             await asyncio.sleep(0.01)

@@ -71,7 +71,7 @@ async def test_a_cache_with_no_on_flip_vouches_for_no_control_that_it_served_whi
     state, now_us = node.stream.grant_state, node.clock.monotonic_us()
     (vouching := Vouching()).review(state, now_us)
     vouching.review(state, now_us + 60 * SECOND_US)
-    (vouch,) = vouching.vouches(state.fix)
+    (vouch,) = vouching.vouches(state.time_bounds)
     assert 5 * SECOND_US < vouch.to_us - vouch.from_us < 6 * SECOND_US
 
 

@@ -114,6 +114,9 @@ def test_counts_are_exact_and_show_no_value(one_server, bare_rig, tmp_path):
         of_owner = once_counted(server)
         assert of_owner("measurements_total", answer="acknowledged") == recorded
         assert of_owner("commit_duration_seconds_count") > 0 == of_owner("sealed_measurements_total")
+        assert all(
+            of_owner("commit_phase_seconds_sum", phase=each) for each in ("step", "segments", "metadata")
+        )
         assert not any(word in server.scrape() for word in ("secret_metric", "treatment", "control"))
     finally:
         good.close(60)

@@ -21,6 +21,7 @@ def test_a_service_gets_the_right_verdict_through_a_relays_crash_and_a_deploy(la
     else:
         assert report["verdict"] == "better", json.dumps(report)
     assert not any(report["unstamped"][13:19])  # From then until the deploy.
+    assert set(report["unrelayed"]) <= {9, 10, 11, 12}  # The truth may leave out no others.
     assert (report["missing"], report["deaths"], report["audit_ok"]) == ([], 0, True)
     assert report["effect"] == pytest.approx(report["truth"], rel=0.2)
     # Each of four callers may have a search under way at both ends of the experiment.

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from switchback.clock import SECOND_US, Fix, Interval
+from switchback.clock import SECOND_US, Interval, TimeBounds
 from switchback.node._request import Appender, long_requests_in
 from switchback.node.relayed import protocol
 from switchback.node.spool.page import Note, Shape, read_entries
@@ -28,7 +28,7 @@ GRANT = ExperimentGrant(
     False,
     (GrantedRun(1, 0, b"\1\0", SETTINGS),),
 )
-STATE = GrantState((GRANT,), SECOND_US, Fix(SECOND_US, Interval(96_999_000, 97_001_000)))
+STATE = GrantState((GRANT,), SECOND_US, TimeBounds(SECOND_US, Interval(96_999_000, 97_001_000)))
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """What only Python's client has: forks, exits, tokens and narrower types."""
 
+import re
 import signal
 import socket
 import struct
@@ -11,6 +12,7 @@ from subprocess import PIPE
 import pytest
 from msgspec.structs import replace
 
+from switchback.wire.caller_keys import caller_key, token_hash
 from switchback.wire.stamp import Status
 from tests.node.processes import python
 from tests.relay.machine import duties, receipts, told
@@ -109,7 +111,8 @@ else:
 
 def test_the_middleware_has_the_keys_of_its_callers(machine, platform):
     platform.grant = lambda stream, usual=platform.grant: replace(usual(stream), caller_keys=(b"key",))
-    assert machine.start(*python(CONNECT + "assert node.caller_keys == (b'key',)")).wait() == 0
+    keys = b"key", caller_key("cache-01", token_hash("token"))  # The second is the relay's own.
+    assert machine.start(*python(f"{CONNECT}assert node.caller_keys == {keys}")).wait() == 0
 
 
 def test_it_knows_fleet_time_merges_tokens_and_rounds_as_asked(machine, platform):
@@ -158,7 +161,7 @@ app = WsgiMiddleware(plain, node)
         for _ in range(60):
             with closing(HTTPConnection(*listener.getsockname())) as connection:
                 connection.request("GET", "/")
-                assert b";signed=" in connection.getresponse().read()
+                assert re.fullmatch(rb"switchback\.cache-01=[\w-]{15,}", connection.getresponse().read())
     until(lambda: len(platform.rows()) == 60)
     master.terminate()
     assert master.wait() == 0

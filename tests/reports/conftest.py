@@ -2,7 +2,7 @@ import pytest
 
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.server.results.reader import Reader
-from tests.reports.logs import MemoryStore, Owner, history
+from tests.reports.logs import MemoryStore, Owner, new_record
 
 
 @pytest.fixture
@@ -19,12 +19,12 @@ def store():
 
 @pytest.fixture
 def a(meta, store):
-    return Owner(meta, store, "a", history())
+    return Owner(meta, store, "a", new_record())
 
 
 @pytest.fixture
 def b(meta, store):
-    return Owner(meta, store, "b", history())
+    return Owner(meta, store, "b", new_record())
 
 
 @pytest.fixture

@@ -12,7 +12,7 @@ from switchback.ledger.seal import LATEST_FORMAT, Seal
 from switchback.log.chain import LogWriter
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.grants import Schedule
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.store import Ref
 from switchback.server.results.blocks import block_page
 from switchback.server.scans.scan import Scan
@@ -24,7 +24,7 @@ T0 = 1_800_000_000 * S
 BLOCK_S = 20
 
 
-def history(name="e", clusters=("a", "b"), blocks=40, metrics=("x",), seed=1):
+def new_record(name="e", clusters=("a", "b"), blocks=40, metrics=("x",), seed=1):
     experiment = Experiment(
         name=name,
         weights=dict.fromkeys(clusters, 1.0),
@@ -38,7 +38,7 @@ def history(name="e", clusters=("a", "b"), blocks=40, metrics=("x",), seed=1):
         missing_after_us=5 * S,
         coin="matched",
     )
-    return msgspec.structs.replace(History.begin(experiment), horizon=blocks)
+    return msgspec.structs.replace(ExperimentRecord.begin(experiment), horizon=blocks)
 
 
 class MemoryStore:
@@ -63,9 +63,9 @@ class MemoryStore:
 class Owner:
     """One cluster with the streams s0 and s1. `seals` and `sent` are the test's own record of it."""
 
-    def __init__(self, meta, store, cluster, *histories):
+    def __init__(self, meta, store, cluster, *records):
         self.meta, self.store, self.cluster = meta, store, cluster
-        self.schedules = {history.name: Schedule(history) for history in histories}
+        self.schedules = {record.name: Schedule(record) for record in records}
         self.ledger = Ledger.empty(cluster)
         self.log = None
         self.seals = []
@@ -140,7 +140,7 @@ class Owner:
         digests = {seal.plan.block: seal.digest() for seal in seals}
         first = blocks.start if blocks else 0
         return Scan(
-            kind, self.schedules[name].history, self.cluster, self.log.head, first, digests, late or {}
+            kind, self.schedules[name].record, self.cluster, self.log.head, first, digests, late or {}
         )
 
 

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from switchback.api.scans import Audited, Event
 from switchback.errors import UnavailableError
 from switchback.log.retention import Retention
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.store import Ref
 from switchback.server.scans.audit import audit
 from switchback.server.scans.pool import ScanPool
-from tests.reports.logs import Owner, history, listed
+from tests.reports.logs import Owner, listed, new_record
 
 
 async def audited(store, scan):
@@ -33,16 +33,16 @@ def padded(seal):
 
 
 async def test_an_honest_log_passes(meta, store):
-    owner = Owner(meta, store, "a", history(), history("f"))
+    owner = Owner(meta, store, "a", new_record(), new_record("f"))
     await owner.run(4)
     await owner.run(3, streams=["s0"])
     assert await audited(store, owner.scan("audit", "f")) == Audited("a", 7, 44, [])
 
 
 async def test_a_cluster_that_an_edit_left_out_for_a_time(meta, store, reader):
-    edited = history()
+    edited = new_record()
     for first_block, clusters in ((2, ["b"]), (6, ["a", "b"])):
-        edited = replace(edited, horizon=first_block).extended(history(clusters=clusters).experiment, 0)
+        edited = replace(edited, horizon=first_block).extended(new_record(clusters=clusters).experiment, 0)
     owner = Owner(meta, store, "a", replace(edited, horizon=40))
     for second in range(0, 170, 5):
         await owner.step(second)
@@ -94,7 +94,7 @@ async def test_an_index_that_shows_another_digest(store, a):
 
 async def test_a_plan_that_is_not_the_schedules(store, a):
     await a.run(12)
-    problems = said(await audited(store, replace(a.scan("audit"), history=history(seed=3))))
+    problems = said(await audited(store, replace(a.scan("audit"), record=new_record(seed=3))))
     assert problems
     assert all(problem.startswith("its arm is") for _, problem in problems)
 
@@ -195,10 +195,10 @@ async def test_an_abandoned_or_killed_scan_does_not_spoil_the_next(pool, a):
 async def test_a_block_that_sealed_before_a_late_halt_landed_passes(store, a):
     await a.run(3)
     scan = a.scan("audit")
-    brief = replace(scan.history.experiment, lease_us=1_000_000)
-    halted = replace(History.begin(brief), horizon=40, halted_us=brief.start_us)
+    brief = replace(scan.record.experiment, lease_us=1_000_000)
+    halted = replace(ExperimentRecord.begin(brief), horizon=40, halted_us=brief.start_us)
     assert halted.blocks == 1
-    assert await audited(store, replace(scan, history=halted)) == Audited("a", 3, 24, [])
+    assert await audited(store, replace(scan, record=halted)) == Audited("a", 3, 24, [])
 
 
 async def test_late_measurements_that_cannot_be_read_fail_the_audit(store, a):

@@ -7,7 +7,7 @@ import pytest
 from switchback.server.halting.announcements import Announced
 from switchback.server.results import verdicts
 from switchback.server.results.briefs import Briefs, Judged
-from tests.reports.logs import history
+from tests.reports.logs import new_record
 
 
 @pytest.mark.parametrize(("stored_by", "shown"), [("0.6.0", "Anew."), (verdicts.RELEASE, "Stored.")])
@@ -20,9 +20,9 @@ async def test_a_headline_that_another_release_stored_is_not_reused(
     with monkeypatch.context() as earlier:
         earlier.setattr(verdicts, "RELEASE", stored_by)
         stored = Announced(
-            verdict="better", headline="Stored.", judged=(await verdicts.basis_of(history(), reader)).key
+            verdict="better", headline="Stored.", judged=(await verdicts.basis_of(new_record(), reader)).key
         )
     findings = AsyncMock()
-    findings.basis.return_value = await verdicts.basis_of(history(), reader)
+    findings.basis.return_value = await verdicts.basis_of(new_record(), reader)
     findings.verdict.return_value = Judged("withheld", "Anew.", None)
-    assert (await Briefs(findings, lambda _: stored).of([history()], 60))["e"].headline == shown
+    assert (await Briefs(findings, lambda _: stored).of([new_record()], 60))["e"].headline == shown

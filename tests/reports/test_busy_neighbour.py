@@ -6,11 +6,11 @@ import threading
 from switchback.log.reports import Encoded
 from switchback.server.results import reader as reader_module
 from switchback.server.results.reader import Reader
-from tests.reports.logs import Owner, history, listed
+from tests.reports.logs import Owner, listed, new_record
 
 
 async def test_it_decodes_only_its_own_seals(reader, meta, store, monkeypatch):
-    await Owner(meta, store, "a", history(), history("f")).run(4)
+    await Owner(meta, store, "a", new_record(), new_record("f")).run(4)
     decoded, decode = [], Encoded.decoded
     monkeypatch.setattr(Encoded, "decoded", lambda each: decoded.append(each.experiment) or decode(each))
     assert len(await listed(reader, "e")) == 4
@@ -39,7 +39,7 @@ async def test_it_does_not_wait_for_the_chain_of_another_cluster(reader, store, 
 
 async def test_a_read_goes_before_work_on_every_experiment(reader, meta, store, monkeypatch):
     others = [f"f{number}" for number in range(8)]
-    await Owner(meta, store, "a", history(), *map(history, others)).run(10)
+    await Owner(meta, store, "a", new_record(), *map(new_record, others)).run(10)
     monkeypatch.setattr("switchback.server.results.tail._TURN_BYTES", 0)
     decoded, decode = [], Encoded.decoded
     monkeypatch.setattr(Encoded, "decoded", lambda each: decoded.append(each.experiment) or decode(each))
@@ -48,7 +48,7 @@ async def test_a_read_goes_before_work_on_every_experiment(reader, meta, store, 
 
 
 async def test_a_small_analysis_does_not_wait_for_a_large_one(reader, meta, store, monkeypatch):
-    await Owner(meta, store, "a", history(), history("f")).run(2)
+    await Owner(meta, store, "a", new_record(), new_record("f")).run(2)
     began, free = threading.Event(), threading.Event()
 
     def endless(*_):
@@ -57,10 +57,10 @@ async def test_a_small_analysis_does_not_wait_for_a_large_one(reader, meta, stor
 
     with monkeypatch.context() as patch:
         patch.setattr(reader_module, "SMALL_SERIES", 0)
-        large = asyncio.create_task(reader.analyze(history("f"), endless))
+        large = asyncio.create_task(reader.analyze(new_record("f"), endless))
         await asyncio.to_thread(began.wait)
     try:
-        small = reader.analyze(history(), lambda panel, _: panel.sealed_until("a", range(9)))
+        small = reader.analyze(new_record(), lambda panel, _: panel.sealed_until("a", range(9)))
         assert await asyncio.wait_for(small, 60) == 2
     finally:
         free.set()
@@ -84,5 +84,5 @@ async def test_reads_that_race_the_publisher_leave_whole_summaries(meta, store, 
             tasks.create_task(listed(reader))
     for each in (reader, Reader(meta, store)):
         assert [block.digest for block in await listed(each)] == [s.digest() for s in a.seals + b.seals]
-        count = await each.analyze(history(), lambda panel, _: panel.seals(("a", "b"), range(12))[0])
+        count = await each.analyze(new_record(), lambda panel, _: panel.seals(("a", "b"), range(12))[0])
         assert count == 24

@@ -22,7 +22,7 @@ from switchback.server.results import follower
 from switchback.server.results import reader as reader_module
 from switchback.server.results.reader import Reader
 from tests.creating import created
-from tests.reports.logs import Owner, history
+from tests.reports.logs import Owner, new_record
 from tests.waiting import until
 
 WORKING = Heartbeat(
@@ -67,7 +67,7 @@ async def test_a_reader_adds_only_new_seals_to_its_own_panels(
     monkeypatch.setattr(reader_module, "MAX_PANELS_BYTES", 0)
     monkeypatch.setattr(reader_module, "MAX_EXPERIMENTS", 1)
     monkeypatch.setattr(reader_module, "free_memory_bytes", lambda: free_bytes)
-    first, second = history(), history("f", seed=2)
+    first, second = new_record(), new_record("f", seed=2)
     owner, reader = (
         Owner(meta, store, "a", first, second),
         Reader(meta, store, lambda _: True, lambda _: dealt),

@@ -19,11 +19,11 @@ from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.seal import LateNote
 from switchback.log.chain import Reports
 from switchback.schedule.changes import end_by_restore, resume
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.scans import export_rows
 from switchback.server.scans.export import export
 from switchback.wire.stamp import Stamp, Status
-from tests.reports.logs import T0, Owner, S, history
+from tests.reports.logs import T0, Owner, S, new_record
 
 DOCS = Path(__file__).parents[2] / "docs" / "reference.md"
 
@@ -76,7 +76,7 @@ async def test_each_row_has_its_stamp_and_its_tally(store, a, tmp_path):
 @pytest.mark.parametrize("seed", range(4))
 async def test_the_documented_query_reproduces_every_seal(meta, store, tmp_path, monkeypatch, seed):
     monkeypatch.setattr(export_rows, "_TAKE_AT_CELLS", 5000)
-    rng, owner = random.Random(seed), Owner(meta, store, "a", history(), history("f"))
+    rng, owner = random.Random(seed), Owner(meta, store, "a", new_record(), new_record("f"))
     await owner.step(0)
     for second in range(2, 130, 2):
         batches = []
@@ -139,7 +139,7 @@ async def test_a_row_from_a_doubted_clock_keeps_its_stamp_and_is_excluded(store,
 
 async def test_any_text_can_name_a_metric(meta, store, tmp_path):
     names = ("x", "X", "block", "a.b", "a", "p99 'ms'; --", "é\n")
-    owner = Owner(meta, store, "a", history(metrics=names))
+    owner = Owner(meta, store, "a", new_record(metrics=names))
     await owner.step(0)
     columns = {name: [float(i)] for i, name in enumerate(names)}
     await owner.step(21, owner.batch("s0", 21, ([owner.stamp(0)], [8], columns)), owner.batch("s1", 21))
@@ -180,9 +180,9 @@ async def test_an_export_fails_while_the_newest_chapter_is_out_of_reach(store, a
 
 
 async def test_a_block_that_a_restore_lost_stays_held_back(store, a, tmp_path):
-    other = history("other", metrics=("secret",)).experiment
+    other = new_record("other", metrics=("secret",)).experiment
     other = msgspec.structs.replace(other, start_us=T0 + 8 * S, block_us=S, blocks=4)
-    (span,) = end_by_restore(History.begin(other), {"a": 2}, T0 + 11 * S).lost_spans_us("a")
+    (span,) = end_by_restore(ExperimentRecord.begin(other), {"a": 2}, T0 + 11 * S).lost_spans_us("a")
     await a.step(0)
     group = [a.stamp(0)], [9, 10, 11.999999, 12], {"x": range(4), "secret": range(4)}
     await a.step(21, a.batch("s0", 21, group), a.batch("s1", 21))
@@ -200,9 +200,9 @@ async def test_what_a_backup_had_of_a_lost_block_is_exported(store, a, tmp_path,
     await a.step(start + 12, a.batch("s0", start + 12, ([], [start + 11], {"x": [88]})), checkpoint=True)
     scan = a.scan("export")
     scan = msgspec.structs.replace(
-        scan, history=end_by_restore(scan.history, {"a": sealed}, T0 + (start + 10) * S)
+        scan, record=end_by_restore(scan.record, {"a": sealed}, T0 + (start + 10) * S)
     )
-    scan = msgspec.structs.replace(scan, lost_spans_us=tuple(scan.history.lost_spans_us("a")))
+    scan = msgspec.structs.replace(scan, lost_spans_us=tuple(scan.record.lost_spans_us("a")))
     last, (*counted, row) = await exported(store, scan, tmp_path)
     assert last == Exported("a", sealed, 8 * sealed + 1, 0) and all(each["tally"] for each in counted)
     assert (row["block"], row["tally"], row["reason"], row["late"]) == (sealed, None, "lost_block", False)
@@ -214,9 +214,9 @@ async def test_what_a_backup_had_of_a_lost_block_is_exported(store, a, tmp_path,
     assert not (tmp_path / "out/earlier").exists()
     assert (await exported(store, msgspec.structs.replace(scan, end_block=sealed), tmp_path))[1] == counted
 
-    loss = msgspec.structs.replace(scan.history.loss, leases_end_us=T0 + (start + 20) * S)
-    resumed = resume({}, msgspec.structs.replace(scan.history, loss=loss), loss.leases_end_us, "me")
-    scan = msgspec.structs.replace(scan, history=resumed, lost_spans_us=tuple(resumed.lost_spans_us("a")))
+    loss = msgspec.structs.replace(scan.record.loss, leases_end_us=T0 + (start + 20) * S)
+    resumed = resume({}, msgspec.structs.replace(scan.record, loss=loss), loss.leases_end_us, "me")
+    scan = msgspec.structs.replace(scan, record=resumed, lost_spans_us=tuple(resumed.lost_spans_us("a")))
     assert (await exported(store, scan, tmp_path))[1] == [*counted, row]
 
 
@@ -234,16 +234,18 @@ async def test_damage_in_a_lost_block_is_named_and_spares_the_sealed_ones(store,
 
     monkeypatch.setattr(store, "get", get)
     scan = a.scan("export")
-    scan = msgspec.structs.replace(scan, history=end_by_restore(scan.history, {"a": 2}, T0 + 50 * S))
+    scan = msgspec.structs.replace(scan, record=end_by_restore(scan.record, {"a": 2}, T0 + 50 * S))
     last, rows = await exported(store, scan, tmp_path)
     assert last == Exported("a", 2, 17, 0, unread="no good copy") and rows[-1]["metrics"] == {"x": 47}
     assert [each[-1] for each in documented_check(tmp_path)] == [True, True]
 
 
 async def test_another_experiments_unsealed_block_is_held_back_until_it_seals(meta, store, tmp_path):
-    slow = history("slow", metrics=("secret",), blocks=2).experiment
+    slow = new_record("slow", metrics=("secret",), blocks=2).experiment
     slow = msgspec.structs.replace(slow, start_us=T0 + 10 * S, block_us=60 * S)
-    owner = Owner(meta, store, "a", history(), msgspec.structs.replace(History.begin(slow), horizon=2))
+    owner = Owner(
+        meta, store, "a", new_record(), msgspec.structs.replace(ExperimentRecord.begin(slow), horizon=2)
+    )
     await owner.step(0)
     stamps = [owner.stamp(0), Stamp("slow", 1, 0, owner.stamp(0).arm, Status.CONFIRMED)]
     group = stamps, [9, 10], {"x": [1, 2], "secret": [41, 42]}

@@ -11,14 +11,16 @@ from switchback.errors import UnavailableError
 from switchback.server.http import blocks, pages, reader_link
 from switchback.server.http.base import application
 from switchback.server.http.reader_link import ReaderLink
-from tests.reports.logs import history
+from switchback.server.results.stand_ins import StandIns
+from tests.reports.logs import new_record
 
 
 def reader_that_raises(error):
     catalog, reader = Mock(read=AsyncMock(), revision=1), Mock(analyze=AsyncMock(side_effect=error))
-    catalog.histories, catalog.history = {}, history
+    catalog.records, catalog.record_of = {}, new_record
     survey = Mock(look=AsyncMock(return_value=Mock(status=Mock(attention=[], servers=[]))))
-    routes = blocks.routes(catalog, reader, None, None) + pages.routes(catalog, None, reader, None, survey)
+    routes = blocks.routes(catalog, reader, None, None, StandIns(int))
+    routes += pages.routes(catalog, None, reader, None, survey)
     return reader, TestServer(application(catalog, "server", routes))
 
 

@@ -5,12 +5,12 @@ from msgspec.structs import replace
 from switchback.api.checks import ClusterCheck, MetricReading
 from switchback.cli import check
 from switchback.schedule.implied import with_implied
-from switchback.schedule.versions import History
-from switchback.server.results.blindness import Sight, of_blindness
+from switchback.schedule.versions import ExperimentRecord
+from switchback.server.results.blindness import WatchHealth, of_blindness
 from switchback.wording.edits import changes
-from tests.reports.logs import history
+from tests.reports.logs import new_record
 
-GIVEN = history(clusters=["a"]).experiment
+GIVEN = new_record(clusters=["a"]).experiment
 STORED = with_implied(GIVEN, None)
 
 
@@ -27,8 +27,8 @@ def test_the_check_names_those_that_are_recorded_unless_the_file_turns_them_off(
 
 
 def test_status_misses_only_the_metrics_that_the_file_lists():
-    sight = Sight("a", "e", True, ["x", "error", "abandoned"], None)
-    (concern,) = of_blindness([sight], {"e": History.begin(STORED)}, STORED.start_us)
+    watch_health = WatchHealth("a", "e", True, ["x", "error", "abandoned"], None)
+    (concern,) = of_blindness([watch_health], {"e": ExperimentRecord.begin(STORED)}, STORED.start_us)
     assert concern.text.startswith("The metric x of e reads nothing")
 
 

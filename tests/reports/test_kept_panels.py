@@ -18,7 +18,7 @@ from switchback.server.results.reader import Reader
 from switchback.server.results.summaries import SUMMARIES
 from switchback.server.results.verdicts import basis_of, judged
 from switchback.web.overview import findings
-from tests.reports.logs import BLOCK_S, T0, Owner, S, history
+from tests.reports.logs import BLOCK_S, T0, Owner, S, new_record
 
 
 def start_us(block):
@@ -32,10 +32,10 @@ def futures(run, block):
     gap = Gap(cause="restore", first_blocks=firsts, end_block=block, created_us=at_us, author="")
     loss = Loss(restored_us=at_us, leases_end_us=at_us + S, first_blocks=firsts)
     restored = replace(run, halted_us=start_us(block - 2), loss=loss)
-    edited = replace(run, horizon=block).extended(history(clusters="cb").experiment, at_us)
+    edited = replace(run, horizon=block).extended(new_record(clusters="cb").experiment, at_us)
     trip = Trip(metric="x", rule="twice_as_bad")
     on_a = Suspension(
-        trip=trip, from_us=at_us, clusters=("a",), witness="a", treated_us=at_us, harmed_us=at_us
+        trip=trip, from_us=at_us, clusters=("a",), worst_cluster="a", treated_us=at_us, harmed_us=at_us
     )
     ended = replace(on_a, until_us=at_us + S)
     suspensions = (
@@ -73,7 +73,7 @@ async def answer(reader, run, analysis):
 async def test_a_kept_panel_answers_as_a_fresh_one(meta, store, monkeypatch, seed):
     for name, value in {"PUBLISH_REPORTS": 1, "PUBLISH_REPORTS_PER_SHARD": 0, "INDEX_CHUNKS": 3}.items():
         monkeypatch.setattr(follower, name, value)
-    draw, run = random.Random(seed), history(clusters="abc", seed=seed)
+    draw, run = random.Random(seed), new_record(clusters="abc", seed=seed)
     owners = [Owner(meta, store, cluster, run) for cluster in "abc"]
     kept, backups = Reader(meta, store, lambda _: True, lambda _: True), []
 
@@ -107,7 +107,7 @@ async def test_a_kept_panel_answers_as_a_fresh_one(meta, store, monkeypatch, see
 
 @pytest.mark.parametrize("sealed", [18, 40])
 async def test_a_verdict_changes_only_with_its_basis(meta, store, sealed):
-    run, reader, by_key = history(clusters="abc"), Reader(meta, store), {}
+    run, reader, by_key = new_record(clusters="abc"), Reader(meta, store), {}
     for cluster in "abc":
         await Owner(meta, store, cluster, run).run(sealed)
     for future in futures(run, 20):
@@ -120,7 +120,7 @@ async def test_results_are_worked_out_once_for_each_pair_however_its_seals_trick
 ):
     for name, value in {"PUBLISH_REPORTS": 1, "PUBLISH_REPORTS_PER_SHARD": 0}.items():
         monkeypatch.setattr(follower, name, value)
-    run, reader, answers = history(clusters="abc"), Reader(meta, store), []
+    run, reader, answers = new_record(clusters="abc"), Reader(meta, store), []
     owners = [Owner(meta, store, cluster, run) for cluster in "abc"]
     for owner in owners:
         await owner.run(14)
@@ -137,7 +137,12 @@ async def test_reads_that_wait_for_one_analysis_do_not_queue_behind_the_next(met
         return may_end.wait()
 
     monkeypatch.setattr("switchback.server.results.reader.SMALL_SERIES", 0)
-    run, other, reader, may_end = history(), history(name="other"), Reader(meta, store), threading.Event()
+    run, other, reader, may_end = (
+        new_record(),
+        new_record(name="other"),
+        Reader(meta, store),
+        threading.Event(),
+    )
     asked = (run, results), (run, results), (other, slow)
     seals = [await reader.seals(each.name, each.clusters()) for each, _ in asked]
     *reads, last = (

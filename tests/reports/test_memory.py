@@ -9,11 +9,11 @@ from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.inputs.panel_parts import PartBuilder
 from switchback.analysis.results import results
 from switchback.errors import UnavailableError
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.results import reader, room
 from switchback.service.processes import free_memory_bytes
 from tests.analysis.worlds import experiment, seals
-from tests.reports.logs import Owner, history
+from tests.reports.logs import Owner, new_record
 
 
 def peak_bytes(seals):
@@ -27,14 +27,14 @@ def peak_bytes(seals):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The analysis holds every block at once.")
 async def test_the_memory_of_an_analysis_does_not_grow_with_the_experiment(meta, store):
-    owner = Owner(meta, store, "a", history(blocks=400))
+    owner = Owner(meta, store, "a", new_record(blocks=400))
     await owner.run(400)
     peak_bytes(owner.seals[:2])
     assert peak_bytes(owner.seals) < 2 * peak_bytes(owner.seals[:40])
 
 
 async def test_an_analysis_that_would_not_fit_is_refused_until_there_is_room(meta, store, monkeypatch):
-    owner = Owner(meta, store, "a", run := history(clusters=("a",)))
+    owner = Owner(meta, store, "a", run := new_record(clusters=("a",)))
     await owner.run(40)
     monkeypatch.setattr(reader, "SMALL_SERIES", 0)
     monkeypatch.setattr(room, "free_memory_bytes", lambda: 1000)
@@ -51,7 +51,7 @@ async def test_an_analysis_that_would_not_fit_is_refused_until_there_is_room(met
 @pytest.mark.parametrize(("coin", "settles_within_us"), [("staged", None), ("matched", 0)])
 def test_the_memory_that_an_analysis_needs_is_foreseen(coin, settles_within_us):
     plan = experiment(100, 60, coin=coin, hold_us=None, settles_within_us=settles_within_us)
-    sealed, run = seals(plan, requests=2), replace(History.begin(plan), horizon=plan.blocks)
+    sealed, run = seals(plan, requests=2), replace(ExperimentRecord.begin(plan), horizon=plan.blocks)
     panel, part = Panel(sorted(plan.weights), plan.blocks), PartBuilder()
     for seal in sealed:
         part.add(seal, seal.digest())

@@ -7,7 +7,7 @@ import pytest
 
 from switchback.errors import UnavailableError
 from switchback.server.http.questions import Question, Questions
-from tests.reports.logs import history
+from tests.reports.logs import new_record
 
 
 async def test_questions_go_together_and_each_gets_its_own_answer_when_ready():
@@ -20,7 +20,9 @@ async def test_questions_go_together_and_each_gets_its_own_answer_when_ready():
         await ended.wait()
 
     questions, names = Questions(call), ["slow", "broken", "quick"]
-    slow, broken, quick = (asyncio.create_task(questions.ask("basis", history(name), int)) for name in names)
+    slow, broken, quick = (
+        asyncio.create_task(questions.ask("basis", new_record(name), int)) for name in names
+    )
     assert await quick == 7
     with pytest.raises(UnavailableError, match="unreadable"):
         await broken
@@ -39,6 +41,6 @@ async def test_a_finding_is_worked_out_again_only_after_a_change(reader, a):
 
     for _ in range(2):
         await a.run(4)
-        assert [await reader.remembered(history(), find) for _ in range(3)] == [len(a.seals)] * 3
-    await reader.remembered(msgspec.structs.replace(history(), halted_us=1), find)
+        assert [await reader.remembered(new_record(), find) for _ in range(3)] == [len(a.seals)] * 3
+    await reader.remembered(msgspec.structs.replace(new_record(), halted_us=1), find)
     assert len(found) == 3

@@ -28,17 +28,18 @@ from switchback.ledger.seal import (
     Vanished,
 )
 from switchback.log.chain import HEADS, Head, Reports
-from switchback.log.reports import read_link
+from switchback.log.reports import Link, read_link
 from switchback.schedule.plan import BlockPlan
+from switchback.segments.store import Ref
 from switchback.server.results import blocks as reports_blocks
-from switchback.server.results import follower
+from switchback.server.results import excerpts, follower
 from switchback.server.results import reader as reader_module
 from switchback.server.results.blocks import sealed_story
 from switchback.server.results.reader import Reader
 from switchback.server.results.summaries import SUMMARIES, Line
 from switchback.server.results.verdicts import basis_of
 from switchback.wire.stamp import Arm
-from tests.reports.logs import Owner, S, history, listed
+from tests.reports.logs import Owner, S, listed, new_record
 
 
 @pytest.fixture(autouse=True)
@@ -53,7 +54,7 @@ async def publish(meta, store):
 
 async def check(reader, *owners, name="e"):
     """The list and the results are those of the whole seals."""
-    experiment = owners[0].schedules[name].history
+    experiment = owners[0].schedules[name].record
     seals = [seal for owner in owners for seal in owner.seals if seal.plan.experiment == name]
     lines = await listed(reader, name)
     assert [(line.digest, len(line.missing)) for line in lines] == [
@@ -125,7 +126,7 @@ async def test_pages_and_filters(reader, a, b, monkeypatch):
 
 
 async def test_experiments_on_one_cluster_stay_apart(reader, meta, store):
-    owner = Owner(meta, store, "a", history(), history("f"))
+    owner = Owner(meta, store, "a", new_record(), new_record("f"))
     await owner.run(2)
     for name in "ef":
         assert await shown(reader, name=name) == [
@@ -177,7 +178,7 @@ async def test_warm_and_new_servers_agree_wherever_the_summaries_end(meta, store
     monkeypatch.setattr(follower, "_HELD_BYTES", rng.choice([0, 1 << 20]))
     monkeypatch.setattr(reader_module, "MAX_PANELS_BYTES", rng.choice([0, 1 << 20]))
     monkeypatch.setattr(reader_module, "MAX_LINES_BYTES", rng.choice([0, 3000, 1 << 20]))
-    owners = [Owner(meta, store, cluster, history(), history("f", seed=2)) for cluster in "ab"]
+    owners = [Owner(meta, store, cluster, new_record(), new_record("f", seed=2)) for cluster in "ab"]
     warm, lates = [Reader(meta, store) for _ in range(2)], 0
     while going := [owner for owner in owners if len(owner.seals) < 72]:
         await (owner := rng.choice(going)).run(rng.randint(1, 3), rng.choice([["s0", "s1"]] * 5 + [["s0"]]))
@@ -304,7 +305,7 @@ async def test_what_was_followed_in_another_history_is_thrown_away(meta, store, 
         await publish(meta, store)
     await check(reader, a, b)
     await meta.transact(delete=[a.log.key, b.log.key])
-    other = Owner(meta, store, "a", history(seed=2))
+    other = Owner(meta, store, "a", new_record(seed=2))
     await other.run(2, streams=["s0"])
     await check(reader, other)
     await reader.follower.publish_if_due()
@@ -331,15 +332,15 @@ async def test_an_answer_is_worked_out_once_until_a_seal_or_a_late_note_comes(re
 
     for change in (a.run(2), a.run(1), late(a, "s0", 0, 1)):
         await change
-        await asyncio.gather(*(reader.analyze(history(), analysis) for _ in range(3)))
+        await asyncio.gather(*(reader.analyze(new_record(), analysis) for _ in range(3)))
     assert calls == [2, 3, 3]
 
 
 @pytest.mark.parametrize("every_s", [15, 40, 85])
 async def test_a_gap_in_a_clusters_blocks_across_the_ends_of_summaries(meta, store, reader, every_s):
-    edited = history()
+    edited = new_record()
     for first_block, clusters in ((2, ["b"]), (6, ["a", "b"])):
-        edited = replace(edited, horizon=first_block).extended(history(clusters=clusters).experiment, 0)
+        edited = replace(edited, horizon=first_block).extended(new_record(clusters=clusters).experiment, 0)
     owners = [Owner(meta, store, cluster, replace(edited, horizon=40)) for cluster in "ab"]
     for second in range(0, 175, 5):
         for owner in owners:
@@ -383,7 +384,7 @@ def test_the_format_is_raised_when_a_summary_comes_to_hold_something_else():
             builder.add(each, each.digest())
             lines.append(Line.of(each))
     stored = blake3(msgspec.msgpack.encode((builder.build(), lines))).hexdigest(8)
-    assert (SUMMARIES, stored) == ("summaries/5.12", "99807515e895c6b6")
+    assert (SUMMARIES, stored) == ("summaries/5.13", "c7e66de6e2884a7f")
 
 
 async def test_a_shard_with_no_seals_is_passed_too(meta, store, a):
@@ -404,3 +405,83 @@ async def test_a_link_that_is_out_of_reach_is_not_passed_over(reader, store, a):
     await a.run(1)
     with pytest.raises(UnavailableError):
         await reader.follower.snapshot("later", ["a"])
+
+
+@pytest.fixture
+def a_burst(monkeypatch):
+    monkeypatch.setattr(follower, "PUBLISH_BYTES", 0)
+    monkeypatch.setattr(follower, "BURST_SHARDS", 1)
+    monkeypatch.setattr(follower, "FOLLOW_EVERY_S", 0.01)
+
+
+async def test_a_read_that_nobody_asked_for_leaves_a_burst_of_seals_to_the_publisher(
+    a_burst, meta, store, reader, a, monkeypatch
+):
+    monkeypatch.setattr(follower, "PUBLISH_REPORTS", 1000)
+    await a.run(4)
+    gets = store.gets
+    unasked = asyncio.ensure_future(reader.seals("e", ["a"]))
+    await asyncio.sleep(0.1)
+    assert not unasked.done() and store.gets == gets
+    assert (await Reader(meta, store).seals("e", ["a"], asked=True)).sealed_until("a") == 4
+    await publish(meta, store)
+    seals = await unasked
+    assert seals.sealed_until("a") == 4 and not seals.recent.lines
+
+
+async def test_it_does_without_a_publisher_that_does_not_come(a_burst, reader, a, monkeypatch):
+    monkeypatch.setattr(follower, "PUBLISHER_PATIENCE_S", 0.05)
+    await a.run(4)
+    assert (await reader.seals("e", ["a"])).sealed_until("a") == 4
+    monkeypatch.setattr(follower, "PUBLISHER_PATIENCE_S", 600)
+    await a.run(2)
+    assert (await reader.seals("e", ["a"])).sealed_until("a") == 6
+
+
+def excerpting(meta, store, ask, **named):
+    return Reader(meta, store, excerpts=excerpts.Excerpts(store, lambda _: "other", ask), **named)
+
+
+@pytest.mark.parametrize("seed", range(6))
+async def test_readers_of_excerpts_agree_with_the_seals_whoever_answers(meta, store, monkeypatch, seed):
+    rng, other = random.Random(seed), excerpts.Excerpts(store, None, None)
+    monkeypatch.setattr(follower, "PUBLISH_BYTES", [0, 3000][seed % 2])
+    monkeypatch.setattr(follower, "MOST_LINKS", [64, 64, 3][seed % 3])
+    monkeypatch.setattr(excerpts, "_ANSWER_BYTES", rng.choice([2000, 1 << 20]))
+    monkeypatch.setattr(excerpts, "_KEPT_BYTES", rng.choice([0, 1 << 20]))
+
+    async def ask(_, question):
+        if rng.random() < 0.2:
+            raise UnavailableError("down")
+        return await other.answer(question)
+
+    owners = [Owner(meta, store, cluster, new_record(), new_record("f", seed=2)) for cluster in "ab"]
+    warm = excerpting(meta, store, ask, is_dealt=lambda _: True)
+    while going := [owner for owner in owners if len(owner.seals) < 72]:
+        await (owner := rng.choice(going)).run(rng.randint(1, 3), rng.choice([["s0", "s1"]] * 5 + [["s0"]]))
+        if rng.random() < 0.3:
+            await late(owner, "s0", 0, 2)
+        work = [check(warm, *owners, name=rng.choice("ef")) for _ in range(rng.randint(1, 3))]
+        if rng.random() < 0.3:
+            work.append(rng.choice([warm, Reader(meta, store)]).follower.publish_if_due())
+        await asyncio.gather(*work)
+
+
+async def test_a_dealt_experiment_s_read_needs_neither_the_publisher_nor_whole_links(a_burst, meta, store):
+    owner = Owner(meta, store, "a", new_record(), new_record("f", seed=2))
+    await owner.run(3)
+    await publish(meta, store)
+    await owner.run(2)
+    other, answers = excerpts.Excerpts(store, None, None), []
+
+    async def ask(_, question):
+        answers.append(await other.answer(question))
+        links = dict(msgspec.msgpack.decode(answers[-1], type=list[tuple[Ref, bytes]]))
+        assert {each.experiment for part in links.values() for each in Link(part).encoded()} == {"e"}
+        store.hidden |= links.keys()
+        return answers[-1]
+
+    reader = excerpting(meta, store, ask, is_dealt=lambda name: name == "e")
+    assert (await reader.seals("e", ["a"])).sealed_until("a") == 5
+    await check(reader, owner)
+    assert len(answers) == 1

@@ -9,9 +9,16 @@ from switchback.clock import Interval
 from switchback.ledger.roster import Roster, RosterEntry
 from switchback.schedule.changes import create, end_by_restore, halt, jump_ahead
 from switchback.server.catalog.restore_state import Restoration
-from switchback.server.results.exposure import exposures
+from switchback.server.halting.halt_status import (
+    HaltStatus,
+    Replaced,
+    UnconfirmedNode,
+    UnconfirmedStream,
+    UnconfirmedTarget,
+    unheard_in,
+)
+from switchback.server.halting.unconfirmed import exposures
 from switchback.server.results.halted import of_ends, of_halts, of_lost_experiments
-from switchback.server.results.reach import Owing, Reach, Replaced, Unconfirmed, Unheard, unheard_in
 from switchback.wire.node_report import NodeReport
 from tests.schedule.world import experiment
 
@@ -60,16 +67,16 @@ def test_a_receipt_does_not_answer_for_a_clone_that_is_cut_off():
 
 @pytest.mark.parametrize("has_receipts", [True, False])
 def test_an_owner_of_the_last_release_confirms_nothing(has_receipts):
-    reach = Reach("a", [], [], 0, [], unheard={"e": Unheard(0, [])}, has_receipts=has_receipts)
+    reach = HaltStatus("a", [], [], 0, [], unheard={"e": UnconfirmedStream(0, [])}, has_receipts=has_receipts)
     assert len(list(exposures(halted_now(), [], [reach], [], NOW + 30 * S))) == (not has_receipts)
 
 
-@pytest.mark.parametrize("unheard", [{"e": Unheard(1, ["n"])}, {}], ids=["a node", "its owner"])
+@pytest.mark.parametrize("unheard", [{"e": UnconfirmedStream(1, ["n"])}, {}], ids=["a node", "its owner"])
 @pytest.mark.parametrize(
     ("start_s", "after_s", "pending"), [(-100, 5, [True]), (-100, 30, [False]), (-100, 90, []), (300, 5, [])]
 )
 def test_what_has_not_heard_is_named_while_a_lease_can_cover_a_block(unheard, start_s, after_s, pending):
-    reach = Reach("a", [], [], 0, [], unheard=unheard, has_receipts=True)
+    reach = HaltStatus("a", [], [], 0, [], unheard=unheard, has_receipts=True)
     assert [
         each.pending for each in exposures(halted_now(start_s), [], [reach], [], NOW + after_s * S)
     ] == pending
@@ -79,7 +86,9 @@ def test_what_has_not_heard_is_named_while_a_lease_can_cover_a_block(unheard, st
 def test_a_replaced_agent_is_named_until_its_lease_ends_though_its_owner_was_away(silent_s, after_s, named):
     halted = halted_now()
     agent = Replaced("cache", list(halted.experiment.driven_settings), silent_s * S)
-    reach = Reach("a", [], [], 0, [], replaced=[agent], unheard={"e": Unheard(0, [])}, has_receipts=True)
+    reach = HaltStatus(
+        "a", [], [], 0, [], replaced=[agent], unheard={"e": UnconfirmedStream(0, [])}, has_receipts=True
+    )
     assert [each.name for each in exposures(halted, [], [reach], [], NOW + after_s * S)] == ["cache"] * named
 
 
@@ -96,7 +105,7 @@ def test_a_replaced_agent_is_named_until_its_lease_ends_though_its_owner_was_awa
 def test_after_a_restore_only_the_lease_s_end_clears_a_cluster(halted_us, after_s, named):
     """Unless the backup has its halt, a lost edit may have made that a day."""
     restored = end_by_restore(replace(halted_now(), halted_us=halted_us), {"a": 0}, NOW)
-    reach = Reach("a", [], [], 0, [], unheard={"e": Unheard(0, [])}, has_receipts=True)
+    reach = HaltStatus("a", [], [], 0, [], unheard={"e": UnconfirmedStream(0, [])}, has_receipts=True)
     found = exposures(restored, [], [reach], [], NOW + after_s * S)
     assert [(each.cluster, each.pending) for each in found] == named
 
@@ -105,18 +114,22 @@ def test_after_a_restore_only_the_lease_s_end_clears_a_cluster(halted_us, after_
 def test_a_callback_that_still_owes_control_after_a_planned_end_is_named(after_s, is_named):
     ended = replace(halted_now(), halted_us=None)
     now = Interval(*[ended.end_us + after_s * S] * 2)
-    catalog = SimpleNamespace(histories={"e": ended}, now=lambda: now, known_now=lambda: now, clusters=set)
-    reach = Reach("a", [], [], 0, [], [Unconfirmed("web-1", "e", 0, True, "")])
-    report = SimpleNamespace(reaches=[reach], server=SimpleNamespace(works=True, shards=[]), next_shards=[])
+    catalog = SimpleNamespace(records={"e": ended}, now=lambda: now, known_now=lambda: now, clusters=set)
+    reach = HaltStatus("a", [], [], 0, [], [UnconfirmedNode("web-1", "e", 0, True, "")])
+    report = SimpleNamespace(
+        halt_statuses=[reach], server=SimpleNamespace(works=True, shards=[]), next_shards=[]
+    )
     assert ["web-1 of a" in each.text for each in of_ends(catalog, [report])] == [True] * is_named
 
 
 @pytest.mark.parametrize(("backup", "after_s", "count"), [("b", 1, 2), ("b", 86_401, 1), ("", 1, 0)])
 def test_a_restore_warns_of_experiments_that_are_newer_than_its_backup(backup, after_s, count):
     restoration, now = Restoration(done=True, backup=backup, at_us=NOW), Interval(*[NOW + after_s * S] * 2)
-    catalog = SimpleNamespace(histories={"e": halted_now()}, restoration=restoration, now=lambda: now)
-    reach = Reach("a", [], [], 0, [], [Unconfirmed("web-1", name, 0, True, "") for name in ("e", "newer")])
-    found = list(of_lost_experiments(catalog, [SimpleNamespace(reaches=[reach])]))
+    catalog = SimpleNamespace(records={"e": halted_now()}, restoration=restoration, now=lambda: now)
+    reach = HaltStatus(
+        "a", [], [], 0, [], [UnconfirmedNode("web-1", name, 0, True, "") for name in ("e", "newer")]
+    )
+    found = list(of_lost_experiments(catalog, [SimpleNamespace(halt_statuses=[reach])]))
     assert [("web-1 of a" in each.text, each.experiments) for each in found] == [
         (True, ["newer"]),
         (False, []),
@@ -128,10 +141,12 @@ def test_a_cluster_that_an_edit_added_after_the_backup_is_named_by_its_own_word(
     planned = replace(halted_now().experiment, control={"policy": "lru"}, treatment={"policy": "lfu"})
     restored = end_by_restore(create({}, planned, NOW - 500 * S, "", "")[0], {"a": 0}, NOW)
     now = Interval(*[NOW + 1000 * S] * 2)
-    catalog = SimpleNamespace(histories={"e": restored}, now=lambda: now, known_now=lambda: now, clusters=set)
-    cache = Owing("cache-1", ["policy"], False, "", served={"policy": of})
-    reach = Reach("added", [cache], [], 0, [], [Unconfirmed("web-1", of, 0, True, "")])
-    report = SimpleNamespace(reaches=[reach], server=SimpleNamespace(works=True, shards=[]), next_shards=[])
+    catalog = SimpleNamespace(records={"e": restored}, now=lambda: now, known_now=lambda: now, clusters=set)
+    cache = UnconfirmedTarget("cache-1", ["policy"], False, "", served={"policy": of})
+    reach = HaltStatus("added", [cache], [], 0, [], [UnconfirmedNode("web-1", of, 0, True, "")])
+    report = SimpleNamespace(
+        halt_statuses=[reach], server=SimpleNamespace(works=True, shards=[]), next_shards=[]
+    )
     said = "".join(each.text for each in of_halts(catalog, [report]))
     assert [f"{name} of added" in said for name in ("cache-1", "web-1")] == [of == "e"] * 2
 
@@ -140,8 +155,10 @@ def test_a_cluster_that_an_edit_added_after_the_backup_is_named_by_its_own_word(
 def test_status_names_a_node_that_missed_a_jump_past_the_planned_end(after_s, is_named):
     running, to_us = replace(halted_now(), halted_us=None), NOW + 10**7 * S
     now = Interval(*[to_us + after_s * S] * 2)
-    histories = {"e": jump_ahead(running, NOW, to_us)}
-    catalog = SimpleNamespace(histories=histories, now=lambda: now, known_now=lambda: now, clusters=set)
-    reach = Reach("a", [], [], 0, [], unheard={"e": Unheard(1, ["far"])}, has_receipts=True)
-    report = SimpleNamespace(reaches=[reach], server=SimpleNamespace(works=True, shards=[]), next_shards=[])
+    records = {"e": jump_ahead(running, NOW, to_us)}
+    catalog = SimpleNamespace(records=records, now=lambda: now, known_now=lambda: now, clusters=set)
+    reach = HaltStatus("a", [], [], 0, [], unheard={"e": UnconfirmedStream(1, ["far"])}, has_receipts=True)
+    report = SimpleNamespace(
+        halt_statuses=[reach], server=SimpleNamespace(works=True, shards=[]), next_shards=[]
+    )
     assert ["(far)" in each.text for each in of_ends(catalog, [report])] == [True] * is_named

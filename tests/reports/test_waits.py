@@ -4,14 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.api.blocks import Node, WaitingBlock
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.results import nodes
 from tests.analysis.worlds import experiment
 
 S = 1_000_000
 PLAN = experiment()
 NOW = PLAN.start_of(8)
-HISTORIES = {name: History.begin(replace(PLAN, name=name)) for name in "abc"}
+HISTORIES = {name: ExperimentRecord.begin(replace(PLAN, name=name)) for name in "abc"}
 
 
 def waiting(name, block, silent_s=60, connected=False, awaited=1):
@@ -19,8 +19,8 @@ def waiting(name, block, silent_s=60, connected=False, awaited=1):
     return WaitingBlock(name, "cache", block, PLAN.start_of(block + 1), 0, awaited, [node])
 
 
-def said(*blocks, histories=HISTORIES):
-    return list(nodes.of_silence(histories, nodes.with_overdue(histories, blocks, NOW), [], NOW))
+def said(*blocks, records=HISTORIES):
+    return list(nodes.of_silence(records, nodes.with_overdue(records, blocks, NOW), [], NOW))
 
 
 @pytest.mark.parametrize(
@@ -53,11 +53,14 @@ def test_each_experiment_is_told_of_its_own_block():
 
 def test_a_block_after_a_halt_holds_nothing_up():
     halted = {"a": replace(HISTORIES["a"], halted_us=PLAN.start_of(3) + S)}
-    assert [len(said(waiting("a", block), histories=halted)) for block in (2, 3, 4)] == [1, 0, 0]
+    assert [len(said(waiting("a", block), records=halted)) for block in (2, 3, 4)] == [1, 0, 0]
 
 
 def test_a_cluster_with_no_owner_concerns_its_own_experiments_once_it_could_have_one():
-    histories = {"a": HISTORIES["a"], "new": History.begin(replace(PLAN, name="new", weights={"z": 1}), NOW)}
-    assert list(nodes.of_unserved(histories, {"z"}, NOW + S)) == []
-    (concern,) = nodes.of_unserved(histories, {"z"}, NOW + 6 * S)
+    records = {
+        "a": HISTORIES["a"],
+        "new": ExperimentRecord.begin(replace(PLAN, name="new", weights={"z": 1}), NOW),
+    }
+    assert list(nodes.of_unserved(records, {"z"}, NOW + S)) == []
+    (concern,) = nodes.of_unserved(records, {"z"}, NOW + 6 * S)
     assert concern.urgent and concern.experiments == ["new"]

@@ -3,7 +3,7 @@
 import pytest
 
 from switchback.clock import SECOND_US
-from switchback.fleet.witness import Counts, Diary
+from switchback.fleet.recorder import Counts, Diary
 from switchback.timing import BATCH_INTERVAL_US
 from verification.scenarios.findings import BUSIEST
 from verification.scenarios.waits import Span, Waits

@@ -13,7 +13,7 @@ from switchback.schedule.assignment import arms
 from switchback.schedule.changes import MAX_VERSIONS
 from switchback.schedule.experiment import Metric
 from switchback.schedule.grants import MAX_GRANT_BLOCKS
-from switchback.schedule.versions import History, decode_history
+from switchback.schedule.versions import ExperimentRecord, decode_record
 from switchback.server.catalog.catalog import Catalog
 from switchback.wire.limits import MAX_EXPERIMENTS
 from tests.schedule.world import T0, S, World, experiment
@@ -54,7 +54,7 @@ async def test_a_grant_covers_a_lease_of_frozen_blocks(world, catalog):
     await move(world, catalog, T0 + 105 * S)
     (grant,) = catalog.grants("a")
     assert grant.expires_us == T0 + 135 * S - 1000
-    assert max(granted(grant)) == catalog.histories["eviction"].horizon - 1 == 13
+    assert max(granted(grant)) == catalog.records["eviction"].horizon - 1 == 13
     seeded = arms(experiment().design, "a", 0, 100)
     assert {10, 11, 12, 13} <= granted(grant).keys()
     assert all(held == (1, seeded[block]) for block, held in granted(grant).items())
@@ -80,7 +80,7 @@ async def test_a_cut_off_server_extends_no_lease(world, catalog):
 async def test_a_grant_expires_where_the_frozen_blocks_end(world, catalog):
     world.now_us = T0 + 25 * S
     await catalog.read()
-    assert catalog.grants("a")[0].expires_us == T0 + 10 * S * catalog.histories["eviction"].horizon
+    assert catalog.grants("a")[0].expires_us == T0 + 10 * S * catalog.records["eviction"].horizon
 
 
 async def test_a_waiting_experiment_is_granted_in_time(world):
@@ -148,7 +148,7 @@ async def test_an_edit_begins_at_the_horizon_even_after_an_outage(world, catalog
     assert planned("b") == [(32, 1), (33, 1)] and planned("c") == [(34, 2), (35, 2), (36, 2)]
     assert planned("a") == planned("b") + planned("c")
     assert catalog.grants("b") == ()
-    first, second = catalog.histories["eviction"].versions
+    first, second = catalog.records["eviction"].versions
     assert (first.author, second.author, second.previous) == ("ann", "bob", first.digest)
 
 
@@ -167,7 +167,7 @@ async def test_refused_edits(world, catalog, at_s, changes, says):
     world.now_us = T0 + at_s * S
     with pytest.raises(InputError, match=says):
         await catalog.edit(experiment(**changes))
-    assert len(catalog.histories["eviction"].versions) == 1
+    assert len(catalog.records["eviction"].versions) == 1
 
 
 async def test_anything_may_change_while_nothing_is_frozen(world):
@@ -209,7 +209,7 @@ async def test_a_retry_gets_its_first_answer_and_undoes_no_later_edit(catalog):
     first = await catalog.edit(experiment(seed=2), request="r")
     await catalog.edit(experiment(seed=3), request="s")
     assert await catalog.edit(experiment(seed=2), request="r") == first
-    assert catalog.histories["eviction"].experiment.seed == 3
+    assert catalog.records["eviction"].experiment.seed == 3
 
 
 @pytest.mark.parametrize("fault", ["lost", "landed", "delayed"])
@@ -217,7 +217,7 @@ async def test_a_write_that_timed_out_is_made_once_and_reported(world, fault):
     catalog, world.store.write_faults = world.server(), [fault]
     assert (await catalog.create(experiment(), request="r")).changed
     assert not any(write().succeeded for write in world.store.delayed)
-    assert len(catalog.histories["eviction"].versions) == 1
+    assert len(catalog.records["eviction"].versions) == 1
 
 
 async def test_a_refused_retry_fences_off_the_first_try(world):
@@ -319,7 +319,7 @@ async def test_a_corrupt_experiment_stops_no_other(world, catalog, spoil):
     await catalog.create(experiment(name="sound", control={}, treatment={}))
     spoiled = spoil(world.store.entries["experiments/eviction"].value)
     with pytest.raises(FormatError):
-        decode_history(spoiled)
+        decode_record(spoiled)
     world.store.apply(None, {"experiments/eviction": spoiled, "catalog": b"1"})
     await move(world, catalog, T0 + 100 * S)
     assert [grant.name for grant in catalog.grants("a")] == ["sound"]
@@ -351,7 +351,7 @@ async def test_a_server_catches_up_however_many_writes_it_missed(world, catalog,
     for i in range(missed):
         await catalog.create(experiment(name=f"e{i}", weights={f"c{i}": 1.0}))
     await behind.refresh()
-    assert behind.histories == catalog.histories and behind.clusters() == catalog.clusters()
+    assert behind.records == catalog.records and behind.clusters() == catalog.clusters()
 
 
 async def test_a_halt_is_read_without_the_other_experiments(world, catalog):
@@ -376,7 +376,7 @@ async def test_overlapping_reads_and_writes_leave_every_copy_whole(world, seed):
         for _ in range(40):
             stored = {key.split("/")[1] for key in world.store.entries if "/" in key}
             await catalog.read()
-            assert stored <= catalog.histories.keys() == catalog.clusters()
+            assert stored <= catalog.records.keys() == catalog.clusters()
 
     await asyncio.gather(*map(write, servers * 2, "wxyz"), *map(read, servers * 2))
 
@@ -443,12 +443,12 @@ async def test_arms_that_a_flag_could_not_read_alike_are_refused(world, control,
 async def test_a_whole_number_beside_a_fraction_is_stored_as_a_decimal(world):
     catalog, wanted = world.server(), experiment(control={"share": 1}, treatment={"share": 0.5})
     await catalog.create(wanted)
-    assert type(catalog.history("eviction").experiment.control["share"]) is float
+    assert type(catalog.record_of("eviction").experiment.control["share"]) is float
     assert not (await catalog.create(wanted)).changed and not (await catalog.edit(wanted)).changed
 
 
 async def test_stored_arms_that_would_now_be_refused_still_open_and_can_be_edited(world):
-    world.store.apply({}, {"experiments/eviction": History.begin(experiment(control={})).encode()})
+    world.store.apply({}, {"experiments/eviction": ExperimentRecord.begin(experiment(control={})).encode()})
     catalog = world.server()
     assert not (await catalog.create(experiment(control={}))).changed
     assert (await catalog.edit(experiment(control={}, blocks=200))).changed
@@ -467,13 +467,13 @@ async def test_an_experiment_that_would_seal_too_much_each_second_is_refused(wor
     with pytest.raises(InputError, match="slow every other experiment"):
         await catalog.edit(wide(21))
     stored = wide(200, name="old", control={}, treatment={})
-    world.store.apply({}, {"experiments/old": History.begin(stored).encode()})
+    world.store.apply({}, {"experiments/old": ExperimentRecord.begin(stored).encode()})
     assert (await world.server().edit(wide(200, name="old", control={}, treatment={}, seed=2))).changed
 
 
 async def test_a_new_treatment_ramps_up_again_and_other_edits_leave_the_ramp_alone(world, catalog):
     def ramp_block():
-        return catalog.histories["eviction"].experiment.ramp_block
+        return catalog.records["eviction"].experiment.ramp_block
 
     await move(world, catalog, T0 + 105 * S)
     sieve = experiment(treatment={"policy": "sieve"})

@@ -10,7 +10,7 @@ from switchback.errors import InputError
 from switchback.schedule.durations import format_duration, parse_duration_us
 from switchback.schedule.experiment import Metric
 from switchback.schedule.files import MAX_FILE_BYTES, parse_experiment
-from switchback.schedule.versions import History, decode_history
+from switchback.schedule.versions import ExperimentRecord, decode_record
 from tests.schedule.world import T0, S
 
 TEXT = Path(__file__).with_name("eviction.toml").read_text()
@@ -40,7 +40,7 @@ def test_the_usual_file():
 
 def test_every_example_in_the_manual_is_valid():
     root = Path(__file__).parents[2]
-    manual = "".join(page.read_text() for page in [root / "README.md", *root.glob("docs/*.md")])
+    manual = "".join(page.read_text() for page in [root / "README.md", *root.glob("docs/**/*.md")])
     examples = re.findall(r"```toml\n(name = .*?)```", manual, re.DOTALL)
     assert examples and all(parse(example)[1] == [] for example in examples)
 
@@ -102,7 +102,7 @@ def test_fields_for_the_verdict_and_for_halting():
     assert read.metrics["cost"] == Metric("lower", margin_percent=2.5, unit="$", ratio=("usd", "hit"))
     assert read.metrics["cost"].margin_at(-200) == 5
     assert read.recorded_metrics == ("hit", "latency_ms", "usd")
-    assert decode_history(History.begin(read).encode()).experiment == read
+    assert decode_record(ExperimentRecord.begin(read).encode()).experiment == read
 
 
 def test_a_metric_may_be_named_like_a_quantile():
@@ -111,7 +111,7 @@ def test_a_metric_may_be_named_like_a_quantile():
 
 
 def test_a_file_keeps_the_digest_that_earlier_releases_gave_it():
-    assert History.begin(parse('coin = "matched"\n' + TEXT)[0]).versions[0].digest == (
+    assert ExperimentRecord.begin(parse('coin = "matched"\n' + TEXT)[0]).versions[0].digest == (
         "a1779e0d41f5a9e8b86dc9d27841e27484867ac809307f63859e4322054f5635"
     )
 
@@ -232,8 +232,8 @@ def test_any_value_anywhere_is_refused_or_can_be_stored(edits):
         number = places[place % len(places)]
         lines[number] = f"{lines[number].split(' = ')[0]} = {value}"
     with contextlib.suppress(InputError):
-        history = History.begin(parse("\n".join(lines))[0])
-        assert decode_history(history.encode()) == history
+        record = ExperimentRecord.begin(parse("\n".join(lines))[0])
+        assert decode_record(record.encode()) == record
 
 
 @pytest.mark.parametrize(

@@ -12,7 +12,7 @@ import switchback
 from switchback.schedule.durations import UNITS_US
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.forecast import Column, Disks, Traffic, forecast
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wording.disk import ways_out
 from tests.reports.test_commands import until
 
@@ -40,7 +40,7 @@ def experiment(name="e", clusters="a", start_days=0, days=14, precision=None, ke
 
 
 def outlook(*experiments, disks=EMPTY):
-    return forecast(map(History.begin, experiments), TRAFFIC, disks, NOW_US)
+    return forecast(map(ExperimentRecord.begin, experiments), TRAFFIC, disks, NOW_US)
 
 
 @pytest.mark.parametrize(
@@ -73,7 +73,7 @@ def test_it_says_when_the_disks_fill_and_names_only_ways_that_help():
     assert outlook(experiment(), disks=Disks(0, None)).full_at_us is None
     ways = ways_out([], experiment(), TRAFFIC, EMPTY, NOW_US)
     assert 'x precision = "0.1%", which needs 2.42 TB' in ways and 'keep_raw = "1d"' in ways
-    ways = ways_out([History.begin(experiment("f"))], experiment(), TRAFFIC, EMPTY, NOW_US)
+    ways = ways_out([ExperimentRecord.begin(experiment("f"))], experiment(), TRAFFIC, EMPTY, NOW_US)
     assert "precision" not in ways and "in every experiment" in ways
 
 
@@ -114,7 +114,7 @@ def test_create_refuses_what_cannot_fit_and_forecasts_what_does(one_server, cli,
 
 def test_an_experiments_precisions_are_worked_out_once_however_many_shards_it_has(monkeypatch):
     """With 100 experiments on 600 clusters, `status` held up its server until that was taken for dead."""
-    asked, kept_bits = [], Experiment.kept_bits.fget
+    asked, kept_bits = [], Experiment.kept_bits.func
     monkeypatch.setattr(Experiment, "kept_bits", property(lambda one: asked.append(one) or kept_bits(one)))
     found = outlook(experiment(clusters="ab", precision=0.1))
     assert found.needs_bytes == pytest.approx(28 * ROUNDED_A_DAY, rel=0.01) and len(asked) == 1

@@ -18,14 +18,14 @@ def implied(experiment):
 
 
 def stored(catalog):
-    return catalog.histories["eviction"].experiment
+    return catalog.records["eviction"].experiment
 
 
 async def test_a_new_experiment_seals_both_and_is_the_same_as_its_file(world):
     await (catalog := world.server()).create(experiment())
     assert catalog.plans("a", {}, T0)[0].metrics == ("abandoned", "error", "ms")
     assert not (await catalog.create(experiment())).changed and not (await catalog.edit(experiment())).changed
-    assert changes.unchanged(catalog.histories["eviction"], experiment())
+    assert changes.unchanged(catalog.records["eviction"], experiment())
 
 
 async def test_an_edit_keeps_them_until_it_turns_one_off_and_can_turn_it_on_again(world):

@@ -10,7 +10,7 @@ import msgspec
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import UnavailableError
 from switchback.metadata.store import Entry, Outcome
-from switchback.metadata.transaction import checked
+from switchback.metadata.transaction import checked, is_as_expected
 from switchback.schedule.experiment import Experiment, Metric
 from switchback.server.catalog.catalog import Catalog
 
@@ -80,8 +80,9 @@ class Store:
     def apply(
         self, expect: Mapping[str, int] | None, put: Mapping[str, bytes] | None, read: Sequence[str] = ()
     ) -> Outcome:
-        before = Outcome(True, self.revision, self.entries)
-        succeeded = all(before.revision_of(key) == wanted for key, wanted in (expect or {}).items())
+        succeeded = all(
+            is_as_expected(self.entries.get(key), wanted) for key, wanted in (expect or {}).items()
+        )
         if succeeded and put:
             self.revision += 1
             self.entries |= {key: Entry(value, self.revision) for key, value in put.items()}

@@ -8,7 +8,13 @@ import pytest
 
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
-from switchback.server.placement.assigner import STEADY_AFTER_US, STREAMS_AT_ONCE, Assigner, is_sealing
+from switchback.server.placement.assigner import (
+    SLOW_FOR_US,
+    STEADY_AFTER_US,
+    STREAMS_AT_ONCE,
+    Assigner,
+    is_sealing,
+)
 from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.heartbeat import Heartbeat, Member, ShardLoad
 from switchback.server.placement.load import FULL_US, SHARD_US, STREAM_US, LoadMeter
@@ -22,13 +28,14 @@ class Servers:
 
     def __init__(self, count, owners, streams):
         self.names, self.owners, self.streams = [f"s{n}" for n in range(1, count + 1)], owners, streams
-        self.down, self.zones, self.homes = set(), {}, {}
-        self.assignment, self.now_us = Assignment(), 0
+        self.down, self.lagging, self.zones, self.homes = set(), set(), {}, {}
+        self.assignment, self.now_us, self.experiments = Assignment(), 0, {}
         self.assigner = Assigner("s1", starting=False)
 
     def load(self, shard, process, noise=1.0):
         streams = self.streams[shard]
-        return ShardLoad(1, int(SHARD_US + streams * STREAM_US * noise), streams, process=process)
+        work_us, lags = int(SHARD_US + streams * STREAM_US * noise), process.split("/")[0] in self.lagging
+        return ShardLoad(1, work_us, streams, process=process, lags=lags)
 
     def heartbeat(self, name, noise):
         owners = [
@@ -47,7 +54,13 @@ class Servers:
             last = self.assignment
             heartbeats = {name: self.heartbeat(name, noise) for name in self.names}
             self.assignment = self.assigner.next(
-                last, heartbeats, self.down, self.streams, self.now_us, homes=self.homes
+                last,
+                heartbeats,
+                self.down,
+                self.streams,
+                self.now_us,
+                homes=self.homes,
+                experiments=self.experiments,
             )
             owners = self.assignment.owners.items()
             rounds.append({s: to for s, to in owners if last.owners.get(s, to) != to})
@@ -73,6 +86,19 @@ def test_a_small_fleet_needs_one_process_on_each_server_and_no_move():
     assert servers.work_us().keys() == {"s1/1", "s2/1", "s3/1"}
 
 
+@pytest.mark.parametrize("created_at_once", [True, False])
+def test_clusters_with_many_experiments_are_spread_over_owners_before_any_node_has_come(created_at_once):
+    servers = Servers(3, 2, {f"cache-{n}": 0 for n in range(66)})
+    if not created_at_once:
+        servers.experiments = dict.fromkeys(servers.streams, 10)
+        assert not any(servers.run()) and len(servers.work_us()) == 3
+    servers.experiments = dict.fromkeys(servers.streams, 100)
+    servers.run(1)
+    shards = Counter(servers.assignment.owners.values())
+    assert len(shards) == 6 and max(shards.values()) <= 12
+    assert not any(servers.run())
+
+
 @pytest.mark.parametrize(("count", "owners"), [(5, 8), (15, 4), (3, 2)])
 def test_a_large_fleet_settles_and_stays_still_under_noise_also_after_a_death(count, owners):
     servers, rng = Servers(count, owners, uneven(490, 200_000)), random.Random(1)
@@ -86,6 +112,34 @@ def test_a_large_fleet_settles_and_stays_still_under_noise_also_after_a_death(co
         assert max(work_us) <= max(FULL_US, sum(work_us) / len(work_us) + FULL_US // 4)
 
 
+def test_a_server_that_lags_gives_up_about_half_of_its_work_at_most_twice():
+    servers = Servers(9, 2, {f"cache-{n}": 800 for n in range(200)})
+    servers.run(60)
+    before, servers.lagging = servers.work_us(), {"s4"}
+    moved = [shard for moves in servers.run(20) for shard in moves]
+    after, its = servers.work_us(), ("s4/1", "s4/2")
+    assert len(moved) == len(set(moved)) <= 12
+    assert 0.4 < sum(after[each] for each in its) / sum(before[each] for each in its) < 0.65
+    moved += [shard for moves in servers.run(20) for shard in moves]
+    after = servers.work_us()
+    assert len(moved) == len(set(moved))
+    assert 0.15 < sum(after[each] for each in its) / sum(before[each] for each in its) < 0.35
+    assert not any(servers.run(60))
+    servers.lagging = set()
+    servers.now_us += SLOW_FOR_US
+    assert not any(servers.run(30))
+
+
+@pytest.mark.parametrize(
+    ("streams", "lagging"), [(800, {"s1", "s2"}), (60, {"s1"})], ids=["most lag", "its load is light"]
+)
+def test_a_backlog_that_no_move_would_help_moves_nothing(streams, lagging):
+    servers = Servers(3, 2, {f"cache-{n}": streams for n in range(66)})
+    servers.run(60)
+    servers.lagging = lagging
+    assert not any(servers.run(60))
+
+
 def test_a_server_that_returns_gets_its_shards_after_a_while_and_a_few_at_a_time():
     servers = Servers(3, 1, {f"cache-{n}": 200 for n in range(60)})
     servers.run()
@@ -95,6 +149,23 @@ def test_a_server_that_returns_gets_its_shards_after_a_while_and_a_few_at_a_time
     assert not any(servers.run(STEADY_AFTER_US // SECOND_US))
     assert max(map(len, servers.run())) * 200 == STREAMS_AT_ONCE
     assert servers.assignment.owners == before
+
+
+def test_only_a_server_that_has_come_is_sent_its_shards_and_not_while_it_is_behind():
+    servers = Servers(9, 2, {f"cache-{n}": 800 for n in range(200)})
+    servers.run(60)
+    servers.lagging = {"s4"}
+    servers.run(15)
+    servers.lagging, servers.down = set(), {"s2"}
+    servers.now_us += SLOW_FOR_US
+    servers.run(1)
+    assert not any(servers.run(60))
+    servers.down, servers.streams = set(), dict.fromkeys(servers.streams, 10)
+    servers.run(1)
+    servers.assignment.owners["cache-0"], servers.lagging = "s2/1", {"s2"}
+    assert not any(servers.run(60))
+    servers.lagging = set()
+    assert {to for moves in servers.run(10) for to in moves.values()} == {"s2/1"}
 
 
 def test_a_shard_s_work_does_not_follow_its_batches_rhythm():
@@ -125,5 +196,5 @@ def test_a_bad_count_is_refused(value, monkeypatch):
 @pytest.mark.parametrize(("block_s", "free_s"), [(2, [0]), (10, [5, 6, 7, 8, 9]), (1200, range(20, 1181))])
 def test_every_block_has_a_time_for_moves_and_a_long_one_has_none_near_its_end(block_s, free_s):
     experiment = SimpleNamespace(start_us=0, block_us=block_s * SECOND_US)
-    histories = [SimpleNamespace(experiment=experiment, end_us=4 * experiment.block_us)]
-    assert [s for s in range(block_s) if not is_sealing(histories, (block_s + s) * SECOND_US)] == list(free_s)
+    records = [SimpleNamespace(experiment=experiment, end_us=4 * experiment.block_us)]
+    assert [s for s in range(block_s) if not is_sealing(records, (block_s + s) * SECOND_US)] == list(free_s)

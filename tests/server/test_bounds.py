@@ -95,7 +95,7 @@ async def test_blocks_that_one_node_held_up_seal_in_steps_and_hold_back_the_othe
     dead.socket.abort()
     await create(world, blocks=20, missing_after_us=30 * SECOND_US)
     await asyncio.sleep(25)
-    assert 6 <= sum(bool(tally.metrics) for tally in ledger_of(world).state.tallies) <= 7
+    assert 6 <= sum(bool(tally.metrics) for tally in ledger_of(world).tallies()) <= 7
     all_seals = await sealed(world, 20)
     assert max(sum(other.sealed_us == seal.sealed_us for other in all_seals) for seal in all_seals) == 3
     assert {gap.stream for seal in all_seals for gap in seal.missing} == {dead.stream}
@@ -256,15 +256,15 @@ async def test_a_courier_delivers_batches_but_does_not_speak_for_the_stream():
     world = await started()
     owner = await RawClient.join(world)
     batches = [owner.batch(seq) for seq in range(3)]
-    courier = await RawClient.connect(world, stream=owner.stream)
-    courier.hello(courier=True)
-    assert (await courier.next(Ack)).next_seq == 0
+    is_forwarder = await RawClient.connect(world, stream=owner.stream)
+    is_forwarder.hello(is_forwarder=True)
+    assert (await is_forwarder.next(Ack)).next_seq == 0
     await asyncio.sleep(5)
     heard_us = ledger_of(world).state.roster.streams[owner.stream].heard_us
-    courier.say(batches[0], msgspec.structs.replace(batches[2], after_gap=True))
-    ack = await courier.next((Ack, Grant))
+    is_forwarder.say(batches[0], msgspec.structs.replace(batches[2], after_gap=True))
+    ack = await is_forwarder.next((Ack, Grant))
     assert (ack.next_seq, ack.checksum) == (1, crc32(batches[0].batch))
-    assert (await courier.next(Refuse)).code == "protocol"
+    assert (await is_forwarder.next(Refuse)).code == "protocol"
     assert ledger_of(world).state.roster.streams[owner.stream].heard_us == heard_us
 
     owner.say(msgspec.structs.replace(batches[1], follows=crc32(batches[0].batch)))

@@ -5,6 +5,7 @@ import asyncio
 from switchback.api.credentials import token_hash
 from switchback.node.integrations.baggage import StampCarrier
 from switchback.server.catalog.credentials import Credential
+from switchback.wire.stamp import Arm, Stamp, Status, encode_token
 from tests.server.clients import CLUSTER, started
 from verification.simulation.loop import simulated
 
@@ -24,12 +25,9 @@ async def test_a_caller_with_no_grant_is_believed_only_if_its_token_works_for_th
     await catalog.change_credentials(lambda _: issued)
     back = world.node(CLUSTER)._source
     await asyncio.sleep(5)
-    carrier = StampCarrier(CLUSTER, "back", lambda: back.signing_keys + back.caller_keys)
-    members = {token: StampCarrier(CLUSTER, token).member(b"\x90", 0) for token in (*credentials, "stranger")}
-    assert [token for token, member in members.items() if carrier.token_in(member, 0)] == ["front"]
-
-
-def test_a_caller_with_no_grant_signs_under_the_same_key_as_in_0_6_0():
-    carrier = StampCarrier("c", "shared")
-    for member in "switchback.c=kA;signed=0.49303ddd8c9a864c8b6bffa4", carrier.member(b"\x90", 0):
-        assert carrier.token_in(member, 0) == b"\x90"
+    carrier = StampCarrier(CLUSTER, "back", int, lambda: back.signing_keys + back.caller_keys)
+    members = {
+        token: StampCarrier(CLUSTER, token, int).header(b"\x90") for token in (*credentials, "stranger")
+    }
+    ours = encode_token([Stamp("e", 1, 0, Arm.CONTROL, Status.CONFIRMED)])
+    assert [token for token, member in members.items() if carrier.doubt_in(member, ours)] == ["front"]

@@ -8,9 +8,9 @@ import pytest
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.segments.replicated.local import LocalPacks
-from switchback.server.fleet_time import FleetTime
+from switchback.server.fleet_time.calls import TimeCalls
+from switchback.server.fleet_time.keeper import FleetTime
 from switchback.server.ingest.owned_shards import OwnedShards
-from switchback.server.time_calls import TimeCalls
 from tests.server.clients import started
 from tests.server.test_fleet_time import errors_us
 from verification.simulation.loop import simulated

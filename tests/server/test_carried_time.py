@@ -34,7 +34,7 @@ async def test_a_reboot_between_experiments_contradicts_no_node():
     await world.started()
     node = world.node("cache-01", rate=0)
     await asyncio.sleep(6)
-    before = node.stream.grant_state.fix
+    before = node.stream.grant_state.time_bounds
     for machine in world.install.machines.values():
         machine.server.process.kill()
         machine.clock.booted_us += 1

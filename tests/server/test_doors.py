@@ -7,10 +7,10 @@ import pytest
 from switchback.clock import SECOND_US
 from switchback.log.chain import HEADS
 from switchback.server.feed_messages import Introduce, Probe
+from switchback.server.fleet_time.gaps import GapWatch
 from switchback.server.halting.halts import AskedHalt
 from switchback.server.ingest.feeds import FeedProtocol
 from switchback.server.placement.workers import Slot
-from switchback.server.time_gaps import GapWatch
 from switchback.wire.frames import encode_frame
 from switchback.wire.messages import (
     Ack,
@@ -173,8 +173,8 @@ async def test_a_door_that_is_preempted_after_it_takes_a_pong_s_bounds_does_not_
     *_, client = await through_another_door()
     time_by = GapWatch.time_by
 
-    def then_preempted(watch, fix):
-        bounds, read = time_by(watch, fix), watch._clock.monotonic_us
+    def then_preempted(watch, time_bounds):
+        bounds, read = time_by(watch, time_bounds), watch._clock.monotonic_us
         monkeypatch.setattr(watch._clock, "monotonic_us", lambda: read() + 5000)
         return bounds
 

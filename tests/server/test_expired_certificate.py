@@ -48,7 +48,7 @@ async def test_it_says_so_and_still_takes_a_halt():
     world, _, (core,), _ = await one_node_kept_out(1, 1)
     assert core.faults() == ["The certificate of s1 has expired, so no node can call it. Renew it."]
     await world.users.halt("alpha")
-    assert world.histories()[0].halted_us
+    assert world.records()[0].halted_us
 
 
 @simulated

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from switchback.clock import SECOND_US, Interval
 from switchback.server.catalog.catalog import EXPERIMENTS, restoration_puts
 from switchback.server.catalog.restore_state import Restoration
-from switchback.server.fleet_time import SET_BACK
+from switchback.server.fleet_time.keeper import SET_BACK
 from tests.server.clients import started
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
@@ -138,8 +138,8 @@ def step_clocks(world, by_us):
 
 
 def shift_time(server, by_us):
-    fix = server.core.time.fix
-    server.core.time.follow(fix._replace(then=Interval(*(us + by_us for us in fix.then))))
+    time_bounds = server.core.time.time_bounds
+    server.core.time.follow(time_bounds._replace(then=Interval(*(us + by_us for us in time_bounds.then))))
 
 
 async def set_back_as_0_5_0(world, by_us, marks=True):
@@ -147,9 +147,9 @@ async def set_back_as_0_5_0(world, by_us, marks=True):
     servers = [each.server for each in world.install.machines.values() if each.server.process.running]
     catalog = servers[0].core.catalog
     to_us = catalog.known_now().middle_us - by_us
-    for history in list(catalog.histories.values()):
-        if marks and to_us < history.end_us:
-            put = {EXPERIMENTS + history.name: replace(history, repeated_from_us=to_us).stored()}
+    for record in list(catalog.records.values()):
+        if marks and to_us < record.end_us:
+            put = {EXPERIMENTS + record.name: replace(record, repeated_from_us=to_us).stored()}
             await servers[0].process.spawn(catalog._write(lambda _, put=put: (put, None)))
     for server in servers:
         world.install.machines[server.core.membership.name].clock.wall_error_us -= by_us

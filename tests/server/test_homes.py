@@ -1,11 +1,14 @@
 """Home regions: who may own a shard, what can be set, and what `status` says. On made-up heartbeats."""
 
+from random import Random
+
 import pytest
 
 from switchback.api.status import ServerStatus
 from switchback.cli.homes import parse_homes
 from switchback.errors import InputError
 from switchback.server.http.homes import check_homes, view_of
+from switchback.server.placement.assignment import Assignment
 from switchback.server.results.survey import of_homes
 from tests.server.test_assigner import Servers
 
@@ -49,6 +52,27 @@ def test_shards_wait_for_their_home_while_all_others_move(servers):
     servers.down = set()
     servers.run(1)
     assert all(servers.assignment.owner(shard).server in EU for shard in servers.streams if "eu" in shard)
+
+
+@pytest.mark.parametrize("back", [EU, {"s1", "s2"}], ids=["all", "not all"])
+def test_the_first_server_of_a_home_to_come_back_is_not_given_all_its_shards(servers, back):
+    servers.run()
+    for name in sorted(EU):
+        servers.down.add(name)
+        servers.run(1)
+    for name in sorted(back, reverse=True):
+        assert not any(servers.assignment.owner(shard) for shard in servers.streams if "eu" in shard)
+        servers.down.remove(name)
+        servers.run(1)
+    servers.run(3)
+    assert owning(servers, "eu") == back
+
+
+def test_noise_moves_nothing_in_a_home_that_has_far_more_work_than_the_rest(servers):
+    servers.streams = {f"eu-{n}": 500 for n in range(120)}
+    servers.assignment, rng = Assignment(), Random(1)
+    servers.run(60)
+    assert not any(servers.run(60, lambda: rng.uniform(0.8, 1.2)))
 
 
 def test_a_region_whose_servers_are_removed_is_no_home(servers):

@@ -30,7 +30,7 @@ from switchback.server.scans.scan import Scan, unexpired
 from switchback.wire.limits import MAX_EXPERIMENTS, MAX_FRAME_BYTES, MAX_GRANT_BYTES
 from switchback.wire.messages import ExperimentGrant, GrantedRun, Refuse
 from tests.ledger import driver
-from tests.reports.logs import history
+from tests.reports.logs import new_record
 from tests.server.clients import CLUSTER, RawClient, started
 from tests.server.test_assigner import Servers
 from verification.simulation.checkers import broken_promises
@@ -197,7 +197,7 @@ async def test_a_node_is_granted_the_most_and_largest_experiments():
 
 @pytest.mark.parametrize("first_block", [10**15 - 1, -(10**15)])
 async def test_a_span_far_outside_the_experiment_is_scanned_like_any_other(first_block):
-    wanted = _Span(first_block).of(stored := history())
+    wanted = _Span(first_block).of(stored := new_record())
     assert len(wanted) == stored.experiment.blocks * (first_block < 0)
     assert not (await unexpired(None, Scan("audit", stored, "a", Head(), wanted.start, {}, {}))).scans
 

@@ -8,8 +8,8 @@ import pytest
 from switchback.api.status import Jump
 from switchback.clock import SECOND_US, Interval
 from switchback.node.dating import STEADY_AFTER_US
+from switchback.server.fleet_time.steady_clock import SteadyClock
 from switchback.server.placement.workers import Slot
-from switchback.server.steady_clock import SteadyClock
 from switchback.wire.messages import Ping, Pong
 from switchback.wire.stamp import Status
 from tests.node.world import World as NodeWorld
@@ -158,7 +158,7 @@ async def test_a_server_that_wakes_alone_gives_no_node_its_old_time():
 
 
 def assert_every_row_is_counted_or_late(world):
-    log, ends_us = Stored(world.install).logs[CLUSTER], world.histories()[0].end_us
+    log, ends_us = Stored(world.install).logs[CLUSTER], world.records()[0].end_us
     first_us = log.seals[0].plan.start_us
     counted = sum(sum(seal.counts.values()) for seal in log.seals) + sum(note.count for note in log.late)
     assert counted == sum(first_us <= row.time_us < ends_us for row in log.rows)
@@ -190,8 +190,8 @@ async def after_short_pauses(seed):
     world = await serving(3, seed, block_s=4, blocks=12)
     for _ in range(8):
         world.node(CLUSTER, rate=30)
-    (history,) = world.histories()
-    start_us, block_us = history.experiment.start_us, history.experiment.block_us
+    (record,) = world.records()
+    start_us, block_us = record.experiment.start_us, record.experiment.block_us
     followers = [machine for machine in world.install.machines.values() if machine.name != keeper(world)]
     for block in range(4, 12, 2):
         paused = followers[block // 2 % 2]
@@ -254,8 +254,10 @@ async def test_a_door_checks_its_time_again_for_a_ping_that_asks(vague):
     behind = next(m for m in world.install.machines.values() if m.name != keeper(world))
     client = await RawClient.connect(world, f"{behind.name}:7400", hello=True)
     await asyncio.sleep(3)
-    fix = behind.server.core.time.fix
-    stale = fix._replace(then=Interval(*(us - SECOND_US for us in fix.then)))  # As after a pause.
+    time_bounds = behind.server.core.time.time_bounds
+    stale = time_bounds._replace(
+        then=Interval(*(us - SECOND_US for us in time_bounds.then))
+    )  # As after a pause.
     behind.server.core.time.follow(stale)
     behind.server.workers[Slot("door", 1)].door._time = stale
     client.say(Ping(0, vague=vague))

@@ -37,6 +37,6 @@ async def test_a_removed_server_counts_neither_by_its_heartbeat_nor_by_an_old_bu
     world.install.metadata.apply(checked(None, put, (), ()))
     await asyncio.sleep(5)
     membership = world.install.machines["s1"].server.core.membership
-    restarted = Membership(membership.identity, seats=[Peer("s4", "", False, "b")])
+    restarted = Membership(membership.identity, etcd_members=[Peer("s4", "", False, "b")])
     restarted.follow(membership.assignment)
     assert [peer.name for peer in restarted.storing_peers()] == ["s1", "s2", "s3"]

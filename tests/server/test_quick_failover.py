@@ -10,22 +10,27 @@ import pytest
 from switchback.clock import SECOND_US
 from switchback.node.link.dialer import SCATTER_S, Dialer
 from switchback.server.catalog.scope import Scope
+from switchback.server.halting.halt_status import unheard_in
 from switchback.server.http import status
+from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
 from switchback.server.placement.health import DOWN_AFTER_US, OVERDUE_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import Heartbeat
-from switchback.server.results.reach import unheard_in
 from switchback.wire.calling import Caller
 from tests.server.clients import started
 from verification.simulation.clocks import true_us
+from verification.simulation.crowd import starve
 from verification.simulation.loop import simulated
 
 
-async def found_dead_after_us(strike):
-    """Since its last heartbeat."""
+async def found_dead_after_us(strike, starved_s=0):
+    """Since its last heartbeat, or since the strike if it was starved until then."""
     world = await started(3)
     await asyncio.sleep(5)
     victim, witness, _ = (machine.server for machine in world.install.machines.values())
-    beat_us = true_us() - victim.core.health.silent_us()
+    await starve(victim.process, world.random, starved_s)
+    writes = (write for write in world.install.metadata.writes if write.key == ASSIGNMENT)
+    assert all(each.live for write in writes for each in decode_assignment(write.value).servers.values())
+    beat_us = true_us() - (0 if starved_s else victim.core.health.silent_us())
     strike(victim.process)
     while witness.core.membership.servers["s1"].live:
         await asyncio.sleep(0.01)
@@ -40,6 +45,30 @@ async def test_a_server_whose_port_refuses_is_dead_once_its_heartbeat_is_overdue
 @simulated
 async def test_a_server_that_is_only_silent_is_given_longer():
     assert await found_dead_after_us(lambda process: process.pause()) >= DOWN_AFTER_US
+
+
+@simulated
+async def test_a_busy_server_lives_and_is_found_dead_as_soon_as_any_once_it_is_killed():
+    assert await found_dead_after_us(lambda process: process.kill(), starved_s=30) < DOWN_AFTER_US
+
+
+@simulated
+async def test_a_busy_server_that_falls_silent_is_given_a_few_seconds_more():
+    assert await found_dead_after_us(lambda process: process.pause(), starved_s=30) < 6 * SECOND_US
+
+
+@pytest.mark.parametrize(
+    ("last", "apart_s"), [({}, 3), ({"slack_us": 4 * SECOND_US}, 7), ({"took_us": SECOND_US}, 6)]
+)
+def test_a_slow_server_is_given_longer_before_it_is_said_to_take_no_calls(last, apart_s):
+    health, now_us = HealthMonitor(SimpleNamespace(monotonic_us=lambda: now_us), 2), 0
+    beat = Heartbeat(name="s2", api_url="", ingest_address="", pid=0, data_dir="", able=True, at_us=1)
+    health.called("s2", answered=True, **last)
+    while not health.contact.apart:
+        health.called("s2", answered=False)
+        health.heartbeat_written(now_us := now_us + SECOND_US)
+        health.saw({"s2": (beat, now_us)}, 1)
+    assert now_us == apart_s * SECOND_US
 
 
 def test_a_heartbeat_stands_still_only_from_when_it_was_read():
@@ -92,8 +121,8 @@ async def test_a_server_reads_a_halt_before_it_says_what_that_has_left_on_treatm
     first, second, _ = (machine.server.core for machine in world.install.machines.values())
     monkeypatch.setattr(status, "get", lambda _, handler: handler)
     monkeypatch.setattr(status, "caller", lambda _: SimpleNamespace(scope=Scope()))
-    monkeypatch.setattr(status, "exposures_of", lambda _, history, __: history)
+    monkeypatch.setattr(status, "exposures_of", lambda _, record, __: record)
     *_, exposure = status.routes(second, SimpleNamespace(reports=AsyncMock(return_value=[])), None)
     halt = await first.catalog.halt("alpha")
-    assert second.catalog.history("alpha").halted_us is None
+    assert second.catalog.record_of("alpha").halted_us is None
     assert (await exposure(SimpleNamespace(match_info={"name": "alpha"}))).halted_us == halt.halted_us

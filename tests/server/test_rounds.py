@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from switchback.clock import SECOND_US, Fix, Interval, SystemClock
+from switchback.clock import SECOND_US, Interval, SystemClock, TimeBounds
 from switchback.node.dating import _inside_until_us
 from switchback.server.door import rounds
 from switchback.server.door.connection import Connection
@@ -132,8 +132,8 @@ def test_a_node_stays_in_the_rounds_through_a_long_blocks_end(phase_us):
     grant = SimpleNamespace(start_us=0, block_us=block_us, expires_us=2 * block_us)
     for cut_us in range(block_us - 30 * SECOND_US + phase_us, block_us + 30 * SECOND_US, BATCH_INTERVAL_US):
         first_us = cut_us - BATCH_INTERVAL_US
-        fix = Fix(0, Interval(*[first_us - BATCH_INTERVAL_US] * 2))
-        can_wait = _inside_until_us(grant, first_us, cut_us, fix) - cut_us > STALL_US
+        time_bounds = TimeBounds(0, Interval(*[first_us - BATCH_INTERVAL_US] * 2))
+        can_wait = _inside_until_us(grant, first_us, cut_us, time_bounds) - cut_us > STALL_US
         urgent += not can_wait
         assert say(10, Ping(0, can_wait), Send(b"", can_wait=True))
     assert urgent

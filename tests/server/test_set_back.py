@@ -16,7 +16,7 @@ from switchback.log import chain
 from switchback.schedule.grants import Schedule
 from switchback.server.catalog.credentials import Credential
 from switchback.server.http import time as time_routes
-from tests.reports.logs import T0, history
+from tests.reports.logs import T0, new_record
 from tests.server.clients import CLUSTER, started
 from tests.server.test_fleet_time import (
     errors_us,
@@ -65,11 +65,11 @@ async def test_an_experiment_that_is_over_stays_as_it_was(back_s, halts, by_0_5_
     await (set_back_as_0_5_0(world, back_us) if by_0_5_0 else accept(world, -back_us, monkeypatch))
     await asyncio.sleep(5)
     start_us = core.time.now().high_us + 8 * SECOND_US
-    assert start_us < core.catalog.history("old").end_us
+    assert start_us < core.catalog.record_of("old").end_us
     new = world.experiment("new", [CLUSTER], start_us=start_us, blocks=30)
     await machine.server.process.spawn(core.catalog.create(new))
     for _ in range(80):
-        assert core.catalog.history("old").state(core.time.now().high_us) == (
+        assert core.catalog.record_of("old").state(core.time.now().high_us) == (
             "halted" if halts else "finished"
         )
         assert all(grant.halted for grant in core.catalog.grants(CLUSTER) if grant.name == "old")
@@ -193,7 +193,7 @@ def test_caches_and_sources_that_were_met_in_the_future_count_from_the_present()
     assert "pool" in ledger.state.targets.known
     ledger.replay(Step(T0 - SECOND_US, 0, [Rewind()]))
     ledger = Ledger.restore(ledger.checkpoint())
-    (plan,) = Schedule(history()).plans("a", 0, T0)
+    (plan,) = Schedule(new_record()).plans("a", 0, T0)
     assert [(doubt.from_us, doubt.to_us) for doubt in ledger.state.targets.doubts(plan)] == [
         (T0, plan.end_us)
     ]

@@ -4,7 +4,7 @@ import pytest
 from switchback.api.credentials import token_hash
 from switchback.errors import InputError
 from switchback.metadata.transaction import MAX_TRANSACTION_BYTES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.catalog.credentials import Credential
 from switchback.server.catalog.scope import WHOLE, Scope
 from switchback.server.placement.assignment import MAX_SHARDS, Assignment
@@ -60,7 +60,7 @@ def test_one_heartbeat_holds_every_shard():
 
 
 def test_a_teams_experiments_stay_within_its_share():
-    first = History.begin(experiment(weights=dict.fromkeys(shards(TEAM_SHARDS), 1.0)))
+    first = ExperimentRecord.begin(experiment(weights=dict.fromkeys(shards(TEAM_SHARDS), 1.0)))
     more = experiment(name="more", weights={"b-more": 1.0})
     with pytest.raises(InputError, match="1,025 clusters, and its share is 1,024"):
         check_share(B, {"eviction": first}, more, T0)

@@ -4,14 +4,16 @@ import asyncio
 import math
 import statistics
 from collections import deque
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 import zstandard
 
 from switchback.clock import SECOND_US
-from switchback.server.flow_control import BASE_BYTES, MOST_BYTES, window_bytes
+from switchback.server.flow_control import BASE_BYTES, MOST_BYTES, fair_share_bytes, window_bytes
 from switchback.server.ingest import limits
+from switchback.server.ingest.senders import Sender, Senders
 from switchback.wire.batch import Batch, Dropped, Group
 from switchback.wire.frames import encode_frame
 from switchback.wire.messages import Ack, Close, Ping, Send
@@ -28,6 +30,42 @@ def test_a_window_doubles_up_to_its_share_of_two_steps():
         MOST_BYTES,
     ]
     assert [window_bytes(MOST_BYTES, share) for share in (0, 100_000)] == [BASE_BYTES, 200_000]
+    assert [window_bytes(0, share, 30) for share in (1000, 1 << 30)] == [60_000, 30 * BASE_BYTES]
+
+
+@pytest.mark.parametrize(
+    ("waiting", "share"),
+    [([], 900), ([5], 900), ([10] * 20 + [5000], 700), ([100, 600, 600], 400), ([1000] * 9, 100)],
+)
+def test_what_small_senders_leave_of_a_step_goes_to_the_large(waiting, share):
+    assert fair_share_bytes([(size, 1) for size in waiting], 900) == share
+
+
+def test_a_step_that_cannot_take_all_is_shared_by_weight():
+    assert fair_share_bytes([(100, 1)] * 15 + [(3000, 30)], 900) == 20
+    assert fair_share_bytes([(10, 1)] * 15 + [(3000, 30)], 900) == 25
+
+
+def test_a_sender_weighs_its_rate_over_the_mean_but_at_least_one():
+    senders = Senders()
+    for number, rate in enumerate([0, 10, 10, 10, 90]):
+        sender = Sender(SimpleNamespace(stream=str(number), is_forwarder=False), 0)
+        sender.meter.measurements, sender.meter.span_us = rate * 60, 60 * SECOND_US
+        senders.add(sender)
+    assert senders.weigh() == 7 and [each.weight for each in senders.waiting()] == [1, 1, 1, 1, 3]
+
+
+@simulated
+async def test_a_busy_node_keeps_its_window_when_all_its_neighbours_speak_at_once(monkeypatch):
+    """As they do at a block's end."""
+    monkeypatch.setattr(limits, "BUDGET_BYTES", 1 << 20)
+    world = await started()
+    busy, *others = [await RawClient.join(world) for _ in range(60)]
+    for other in others:
+        other.say(other.batch(0))
+    busy.say(*(batches := [busy.batch(seq, rows=2000) for seq in range(3)]))
+    ack = await busy.next(Ack)
+    assert ack.next_seq == 3 and ack.credit_bytes == 2 * sum(len(each.batch) for each in batches)
 
 
 @simulated

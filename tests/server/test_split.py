@@ -64,15 +64,13 @@ async def until_us(time_us):
 
 async def scanned(world, kind, name="alpha"):
     server = world.install.machines["s1"].server
-    (history,) = (each for each in world.histories() if each.name == name)
+    (record,) = (each for each in world.records() if each.name == name)
     digests = {seal.plan.block: seal.digest() for seal in seals(world) if seal.cluster == CLUSTER}
 
     async def run():
         expiry = policy_in(await server.meta.transact(read=[RETENTION])).expiry
         head = (await chain.read_heads(server.meta))[CLUSTER]
-        scan = await with_other_shards(
-            server.meta, Scan(kind, history, CLUSTER, head, 0, digests, {}, expiry)
-        )
+        scan = await with_other_shards(server.meta, Scan(kind, record, CLUSTER, head, 0, digests, {}, expiry))
         return [event async for event in {"audit": audit, "export": export}[kind](server, scan)]
 
     return await server.process.spawn(run())
@@ -222,9 +220,9 @@ class Reporter:
 
     async def send(self, from_s, to_s, vouched_s=()):
         """It calls anew each time, wherever its stream is by now."""
-        (history,), start_us = self.world.histories(), self.experiment.start_us
+        (record,), start_us = self.world.records(), self.experiment.start_us
         await until_us(start_us + to_s * SECOND_US + 50_000)
-        plans = Schedule(history).plans(CLUSTER, 0, true_us())
+        plans = Schedule(record).plans(CLUSTER, 0, true_us())
         groups, vouches = [], []
         for second in range(from_s, to_s):
             plan, at_us = plans[second * SECOND_US // self.experiment.block_us], start_us + second * SECOND_US

@@ -10,9 +10,9 @@ from click.testing import CliRunner
 
 from switchback.cli.clock import clock
 from switchback.clock import SECOND_US, Interval
+from switchback.server.fleet_time.calls import Reading
+from switchback.server.fleet_time.state import Moment
 from switchback.server.http import time as time_routes
-from switchback.server.time_calls import Reading
-from switchback.server.time_state import Moment
 from tests.server.test_time_state import NOW_US, T0, settled
 
 OTHERS_AGREE = "The other servers' wall clocks agree with fleet time."

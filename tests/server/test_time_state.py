@@ -2,11 +2,11 @@
 
 import pytest
 
-from switchback.clock import SECOND_US, Fix, Interval
+from switchback.clock import SECOND_US, Interval, TimeBounds
+from switchback.server.fleet_time.calls import Reading
+from switchback.server.fleet_time.gaps import Gap, GapWatch
+from switchback.server.fleet_time.state import Moment, State, TimeState
 from switchback.server.placement.heartbeat import Bookmark
-from switchback.server.time_calls import Reading
-from switchback.server.time_gaps import Gap, GapWatch
-from switchback.server.time_state import Moment, State, TimeState
 
 T0 = 1_800_000_000 * SECOND_US
 NOW_US = 100 * SECOND_US
@@ -26,7 +26,7 @@ def hear(time, name, ahead_s, servers=3, keeper="a", **flags):
 
 
 def ahead_s(time):
-    return round((time.fix.at(NOW_US).middle_us - T0) / SECOND_US)
+    return round((time.time_bounds.at(NOW_US).middle_us - T0) / SECOND_US)
 
 
 @pytest.mark.parametrize("keeper", ["me", "a"])
@@ -76,7 +76,7 @@ def test_only_a_second_server_that_agrees_checks_the_time():
 def test_after_a_gap_it_borrows_no_time_from_before_that():
     (time := settled()).lose(Gap(NOW_US, None))
     hear(time, "a", -9)
-    assert time.state(NOW_US) is State.SEEKING and time.fix is None
+    assert time.state(NOW_US) is State.SEEKING and time.time_bounds is None
     hear(time, "b", 0)
     assert time.state(NOW_US) is State.BORROWED and ahead_s(time) == 0
 
@@ -89,7 +89,7 @@ def test_no_time_is_read_across_a_gap(monotonic_s, wall_s, is_gap):
     class Clock:
         monotonic_us = wall_us = staticmethod(lambda: 0)
 
-    watch, fix = GapWatch(Clock), Fix(0, Interval(T0, T0))
+    watch, time_bounds = GapWatch(Clock), TimeBounds(0, Interval(T0, T0))
     Clock.monotonic_us, Clock.wall_us = lambda: monotonic_s * SECOND_US, lambda: wall_s * SECOND_US
-    assert (watch.time_by(fix) is None) == is_gap
-    assert watch.time_by(fix._replace(monotonic_us=Clock.monotonic_us()))
+    assert (watch.time_by(time_bounds) is None) == is_gap
+    assert watch.time_by(time_bounds._replace(monotonic_us=Clock.monotonic_us()))

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from array import array
+from types import SimpleNamespace
 from zlib import crc32
 
 from switchback.clock import SECOND_US
@@ -10,6 +11,7 @@ from switchback.ledger import totals
 from switchback.log.chain import read_heads
 from switchback.log.totals import read_totals
 from switchback.schedule.experiment import MINUTE_US
+from switchback.segments.pack import kind_of
 from switchback.wire.batch import Rows, encode_batch
 from switchback.wire.messages import Ack, Send
 from switchback.wire.stamp import Arm, Stamp, Status
@@ -59,6 +61,44 @@ async def test_totals_are_exact_through_restarts_and_leave_the_ledger(monkeypatc
         len(values),
         math.fsum(values),
     )
+
+
+@simulated
+async def test_an_owner_tells_the_same_totals_as_its_log_with_no_raw_read(monkeypatch):
+    monkeypatch.setattr(totals, "_HELD_MINUTES", 1)
+    world = await started()
+    machine, node = world.install.machines["s1"], world.node(CLUSTER)
+    await asyncio.sleep(130)
+    machine.server.process.kill()
+    machine.start()
+    await asyncio.sleep(20)
+    before = machine.server.shards[CLUSTER].held.held_totals()
+    await asyncio.sleep(130)
+    await node.stream.close(10)
+    server, stored = machine.server, await totals_of(world)
+    head, reads = (await read_heads(server.meta))[CLUSTER], []
+
+    async def get(ref):
+        reads.append(ref)
+        return await server.get(ref)
+
+    async def told(held, since_us=0):
+        found = {}
+        async for minutes in read_totals(SimpleNamespace(get=get), head, since_us, held):
+            totals.add_minutes(found, minutes)
+        return found
+
+    held = server.shards[CLUSTER].held.held_totals()
+    assert len(stored) > 4 and await told(held) == stored
+    assert {kind_of(ref.pack) for ref in reads} == {"kept"}
+    earlier = await told(before)
+    assert len(earlier) > 1 and all(minute.count <= stored[at].count for at, minute in earlier.items())
+
+    assert await world.users.write("create", world.experiment("alpha", [CLUSTER], blocks=200))
+    await asyncio.sleep(20)
+    reads.clear()
+    await told(server.shards[CLUSTER].held.held_totals(), true_us() - SECOND_US)
+    assert not reads
 
 
 @simulated

@@ -35,8 +35,8 @@ async def stopped_us(world, heal):
     heal()
     for name in "s2", "s3":
         world.install.machines[name].start()
-    await world.until("it is halted", lambda: world.histories()[0].halted_us, 60, 0.1)
-    return world.histories()[0].stopped_us
+    await world.until("it is halted", lambda: world.records()[0].halted_us, 60, 0.1)
+    return world.records()[0].stopped_us
 
 
 @pytest.mark.parametrize("wall_error_s", [0, -300, 300])

@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from switchback.clock import Fix, Interval
+from switchback.clock import Interval, TimeBounds
 from switchback.node.stamper import due
-from switchback.server.time_start import Start
-from switchback.server.time_state import Moment, TimeState
-from switchback.server.time_walls import FURTHEST_US, Walls
+from switchback.server.fleet_time.start import Start
+from switchback.server.fleet_time.state import Moment, TimeState
+from switchback.server.fleet_time.walls import FURTHEST_US, Walls
 from switchback.wire.stamp import Status
 from tests.server.clients import CLUSTER
 from tests.server.test_fleet_time import errors_us
@@ -145,29 +145,29 @@ async def test_servers_that_only_stalled_take_no_time_from_one_whose_clocks_stoo
 @pytest.mark.parametrize("wall_error_s", [0, -600])
 def test_one_step_of_the_wall_clock_bears_out_only_one_jump(wall_error_s):
     time = TimeState("s1", "boot", 1)
-    time.fix = Fix(0, Interval(NOW, NOW))
+    time.time_bounds = TimeBounds(0, Interval(NOW, NOW))
     for at_s, step_s, word_s in (10, 0, 0), (11, 2, 2), (20, 2, 4):
         time.start.witness("node", NOW + word_s * S, 0)
         time.make_up_lost_time(Moment(at_s * S, NOW + (at_s + step_s + wall_error_s) * S, "s1", 1))
-        assert time.fix.offset_us == NOW + step_s * S
+        assert time.time_bounds.offset_us == NOW + step_s * S
 
 
 @simulated
 async def test_an_experiment_that_is_over_costs_nothing_when_the_date_is_put_right():
     stream = (await serving(1, blocks=12)).nodes[0].stream
-    now_us, fix = stream.clock.monotonic_us(), stream.grant_state.fix
+    now_us, time_bounds = stream.clock.monotonic_us(), stream.grant_state.time_bounds
     for by_us in DAY, 0:
-        stream.on_fix(Fix(now_us, Interval(*(us + by_us for us in fix.at(now_us)))))
+        stream.on_time_bounds(TimeBounds(now_us, Interval(*(us + by_us for us in time_bounds.at(now_us)))))
     assert stream.grant_state.experiments and not stream.grant_state.may_lag_us
 
 
 def test_two_steps_of_a_wall_clock_do_not_pass_the_limit_on_one():
     time = TimeState("s1", "boot", 1)
-    time.fix = Fix(0, Interval(NOW, NOW))
+    time.time_bounds = TimeBounds(0, Interval(NOW, NOW))
     for at_s in range(90):
         ahead_us = at_s // 30 * 14 * 60 * S
         time.keep(Moment(at_s * S, NOW + at_s * S + ahead_us, "s1", 1), None)
-    assert time.fix.offset_us - NOW <= S
+    assert time.time_bounds.offset_us - NOW <= S
 
 
 def test_a_server_that_has_never_run_does_not_take_a_date_a_year_ahead():

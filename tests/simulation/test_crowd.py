@@ -14,6 +14,7 @@ LIMITS = {
     "all_lose_power": (20, 1.05),
     "slow": (5, 0),
     "swamped": (45, 1.3),
+    "starved": (2, 0),
 }
 """The worst wait, and handshakes a stream. A third of the streams were connected to the server that is
 lost."""

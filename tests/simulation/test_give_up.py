@@ -91,14 +91,14 @@ async def test_every_block_keeps_its_seal_or_is_named_as_lost(seed, monkeypatch)
     await server.process.spawn(give_up_in(Operator(server), packs_of(world.install), True, "me"))
     await asyncio.sleep(BLOCKS)
 
-    (history,), seals = world.histories(), await read_seals(world)
+    (record,), seals = world.records(), await read_seals(world)
     assert seals.keys() == {
-        (c, block) for c in "ab" for block in range(BLOCKS) if not history.is_lost(c, block)
+        (c, block) for c in "ab" for block in range(BLOCKS) if not record.is_lost(c, block)
     }
     assert all(seals.get(place, seal) == seal for place, seal in published.items())
     if len(kinds) == 1:
         assert published.keys() <= seals.keys()
-    kept = read_run(Panel.of(seals.values()), history, history.lost_pairs())[0].kept
+    kept = read_run(Panel.of(seals.values()), record, record.lost_pairs())[0].kept
     assert list(kept) == [all((c, b) in seals for c in "ab" for b in (n, n ^ 1)) for n in range(BLOCKS)]
     await world.all_close()
 
@@ -106,7 +106,7 @@ async def test_every_block_keeps_its_seal_or_is_named_as_lost(seed, monkeypatch)
         _, heads = await chain.read_cluster_heads(server.meta, cluster)
         expiry = policy_in(await server.meta.transact(read=[RETENTION])).expiry
         digests = {block: seal.digest() for (its, block), seal in seals.items() if its == cluster}
-        scan = Scan("audit", history, cluster, heads.pop(""), 0, digests, {}, expiry, (), heads)
+        scan = Scan("audit", record, cluster, heads.pop(""), 0, digests, {}, expiry, (), heads)
         in_reach = {block for part in (await unexpired(server.store, scan)).scans for block in part.digests}
         return [event async for event in audit(server.store, scan)][-1], in_reach
 

@@ -57,8 +57,8 @@ async def test_a_run_goes_on_after_a_rebuild_that_accepts_a_loss(seed, monkeypat
     await asyncio.sleep(6)
     await server.process.spawn(server.core.catalog.resume("alpha"))
     await asyncio.sleep(50)
-    (history,), seals = world.histories(), await read_seals(world)
-    assert seals.keys() == {("a", block) for block in range(60) if not history.is_lost("a", block)}
+    (record,), seals = world.records(), await read_seals(world)
+    assert seals.keys() == {("a", block) for block in range(60) if not record.is_lost("a", block)}
     assert all(seals.get(place, seal) == seal for place, seal in published.items()) and ("a", 59) in seals
 
 
@@ -69,8 +69,8 @@ async def test_a_run_whose_last_edit_reached_no_pack_is_halted_before_that(monke
         patch.setattr(copies, "store_copy", lambda *_: asyncio.sleep(0))
         assert await world.users.write("edit", replace(experiment, treatment={"alpha": "newer"}))
         await asyncio.sleep(10)
-    edit = world.histories()[0].versions[-1]
+    edit = world.records()[0].versions[-1]
     _, found = await rebuilt(world, 0)
-    assert found.outdated == ["alpha"] and world.histories()[0].halted_us <= experiment.start_of(
+    assert found.outdated == ["alpha"] and world.records()[0].halted_us <= experiment.start_of(
         edit.first_block
     )

@@ -103,7 +103,6 @@ async def test_a_clone_s_new_stream_reports_without_waiting_for_its_turn(cut_off
     assert spool.progress.watermark_us > true_us() - SECOND_US
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Held-back clones are found one after another.")
 @simulated
 async def test_a_cluster_that_is_far_behind_finds_its_clones_together(monkeypatch):
     monkeypatch.setattr(limits, "OPEN_SUMMARIES", 3)

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from switchback.schedule import grants
-from switchback.server.results import reach
+from switchback.server.halting import halt_status
 from verification.simulation.scenario import run_seed
 
 SEEDS, GROUP = 24, 8
@@ -20,7 +20,7 @@ def test_every_promise_holds(first):
 
 
 def every_node_is_taken_to_have_heard(patch):
-    patch(reach, "_excuse", lambda *_: "receipt")
+    patch(halt_status, "_excuse", lambda *_: "receipt")
 
 
 def grants_leave_out_a_stored_pause(patch):

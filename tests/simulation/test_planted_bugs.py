@@ -84,7 +84,7 @@ def a_duplicate_is_taken(patch):
     def forgetful(self, connection, send, owed):
         progress = owed.mark
         next_seq, checksum = progress.next_seq, progress.checksum
-        progress.next_seq = min(next_seq, step.decode_batch(send.batch).seq)
+        progress.next_seq = min(next_seq, step.read_batch(send.batch).seq)
         cost_bytes = deliver(self, connection, replace(send, follows=None), owed)
         if progress.next_seq <= next_seq:
             progress.next_seq, progress.checksum = next_seq, checksum
@@ -124,13 +124,13 @@ def a_former_owner_is_not_fenced(patch):
 
 
 def an_edit_reaches_granted_blocks(patch):
-    extended = changes.History.extended
+    extended = changes.ExperimentRecord.extended
 
     def early(self, *arguments):
         first_block = max(self.horizon - 2, self.versions[-1].first_block if self.versions else 0)
         return replace(extended(replace(self, horizon=first_block), *arguments), horizon=self.horizon)
 
-    patch(changes.History, "extended", early)
+    patch(changes.ExperimentRecord, "extended", early)
 
 
 def a_seal_does_not_name_the_silent(patch):

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from switchback.ledger import roster, sealing
-from switchback.server import fleet_time, time_walls
+from switchback.server.fleet_time import keeper, walls
 from switchback.server.ingest.shard import Shard
 from switchback.server.scans import scan
 from tests.simulation.seeds import likely_first
@@ -25,9 +25,9 @@ def test_every_promise_holds(first):
 
 
 def a_lone_wall_clock_is_believed_after_a_reboot(patch):
-    patch(fleet_time.FleetTime, "witness", lambda *_: None)
-    patch(time_walls, "FURTHEST_ALONE_US", time_walls.FURTHEST_US)
-    patch(time_walls, "LONGEST_HOLD_US", 0)
+    patch(keeper.FleetTime, "witness", lambda *_: None)
+    patch(walls, "FURTHEST_ALONE_US", walls.FURTHEST_US)
+    patch(walls, "LONGEST_HOLD_US", 0)
 
 
 def the_gone_past_the_list_s_end_are_forgotten(patch):
@@ -66,12 +66,16 @@ BUGS = [
     ("marks", only_the_shards_that_were_known_are_asked),
     ("audit", a_shard_is_taken_to_close_its_part_when_the_block_ends),
 ]
-LIKELY_SEEDS = {a_lone_wall_clock_is_believed_after_a_reboot: [4, 12]}
+LIKELY_SEEDS = {a_lone_wall_clock_is_believed_after_a_reboot: [36, 72]}
+SEARCHED = {a_lone_wall_clock_is_believed_after_a_reboot: 4 * SEEDS - 1}
+"""It shows in about one seed in twenty. Every other bug must show in the seeds of the test above."""
 
 
 @pytest.mark.parametrize(("checker", "plant"), BUGS, ids=[plant.__name__ for _, plant in BUGS])
 def test_the_checker_finds(checker, plant, monkeypatch):
-    """The test above passes the same seeds without the bug."""
-    plant(monkeypatch.setattr)
-    seeds = likely_first(range(1, SEEDS + 1), LIKELY_SEEDS.get(plant, ()))
-    assert any(checker in run_seed(seed, racing=True).failures for seed in seeds)
+    """The first seed that shows the bug must pass without it."""
+    seeds = likely_first(range(1, SEARCHED.get(plant, SEEDS) + 1), LIKELY_SEEDS.get(plant, ()))
+    with monkeypatch.context() as patch:
+        plant(patch.setattr)
+        seed = next((seed for seed in seeds if checker in run_seed(seed, racing=True).failures), None)
+    assert seed and not run_seed(seed, racing=True).failures

@@ -34,7 +34,7 @@ def test_the_checker_finds(bug, words, monkeypatch):
 
 
 @simulated
-async def test_a_horizons_move_costs_a_commit_only_two_more_trips_to_a_far_store(monkeypatch):
+async def test_a_horizons_move_costs_a_commit_no_further_trip_to_a_far_store(monkeypatch):
     """A joiner may wait for a tick and then for such a commit, which must fit in its two seconds."""
     trip_s, trips, move_heads = 0.21, set(), CommitLoop._move_heads
 
@@ -51,4 +51,4 @@ async def test_a_horizons_move_costs_a_commit_only_two_more_trips_to_a_far_store
     await asyncio.sleep(5)
     monkeypatch.setattr(CommitLoop, "_move_heads", counted)
     await asyncio.sleep(30)
-    assert trips == {1, 3}
+    assert trips == {1}

@@ -10,12 +10,12 @@ from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.deploy.etcd.comparing import is_out_of_step
 from switchback.errors import UnavailableError
 from switchback.http_client.pooled import HttpClient
-from switchback.metadata import etcd
+from switchback.metadata import etcd, etcd_echo
 from switchback.metadata.checksums import DAMAGED
 from switchback.metadata.etcd import EtcdMeta
 from switchback.metadata.etcd_copies import Copy, believed, stored_checksum
-from switchback.metadata.store import Entry
-from switchback.server.fleet_time import TIME
+from switchback.metadata.store import MAX_OPERATIONS, Entry
+from switchback.server.fleet_time.keeper import TIME
 from tests.storage.waiting import once_available
 from verification.harness.etcd import BareEtcd, call, encoded, read, write
 
@@ -145,6 +145,44 @@ async def test_a_commit_that_only_the_damaged_member_refused_is_not_said_to_have
         with pytest.raises(UnavailableError, match="has other entries"):
             await meta.transact(expect={"shards/b": latest}, put={"shards/b": b"newer"})
         assert (await meta.transact(read=["shards/b"])).entries["shards/b"].value == b"newer"
+
+
+async def until_echoed(meta, monkeypatch):
+    """Return the list of second members' reads, once a commit has needed none."""
+    monkeypatch.setattr(etcd_echo, "PATIENCE_S", 3)
+    monkeypatch.setattr(etcd_echo, "REST_S", 0)
+    reads, check = [None], meta._second_members.check
+    monkeypatch.setattr(meta._second_members, "check", lambda *given: reads.append(given) or check(*given))
+    async with asyncio.timeout(60):
+        while reads:
+            reads.clear()
+            await once_available(lambda: meta.transact(expect={"absent": 0}, put={"warm": b""}))
+    return reads
+
+
+async def test_an_echo_confirms_commits_of_any_size_also_once_a_member_is_down(install, bare, monkeypatch):
+    async with store(install) as meta:
+        for keys in 1, 64, MAX_OPERATIONS:
+            reads, put = await until_echoed(meta, monkeypatch), {f"k/{n}": b"%d" % keys for n in range(keys)}
+            assert (await meta.transact(expect={"absent": 0}, put=put)).succeeded and not reads
+            assert {
+                key: each.value for key, each in (await meta.transact(read=["k/"])).entries.items()
+            } == put
+            if keys == 64:
+                bare.kill("s2")
+                await once_available(lambda: meta.transact(put={"elected": b""}))
+
+
+async def test_no_echo_confirms_a_commit_that_only_the_damaged_member_made(install, bare, monkeypatch):
+    fenced = await transact(install, put={"shards/a": b"old"})
+    claimed = await transact(install, put={"shards/a": b"new"})
+    its_revisions = b"\x10%c\x18%c" % (fenced.revision, claimed.revision)
+    damage(install, bare, "s1", (b"\x0dtest/shards/a" + its_revisions, b"\x0dtest/shardz/a" + its_revisions))
+    async with store(install) as meta:
+        await until_echoed(meta, monkeypatch)
+        with pytest.raises(UnavailableError, match="has other entries"):
+            await meta.transact(expect={"shards/a": fenced.revision}, put={"shards/a": b"fenced"})
+    assert read(install, "s1")["shards/a"] == "fenced"
 
 
 async def test_a_voter_that_the_bundle_does_not_name_can_be_the_second_member(install, bare):

@@ -45,8 +45,8 @@ async def looked_at(world, name, late=None):
     digests = {seal.plan.block: seal.digest() for seal in seals(world) if seal.plan.experiment == name}
 
     async def run():
-        head, history = (await chain.read_heads(server.meta))[CLUSTER], server.core.catalog.histories[name]
-        scan = Scan("audit", history, CLUSTER, head, 0, digests, late or {}, policy_of(world).expiry)
+        head, record = (await chain.read_heads(server.meta))[CLUSTER], server.core.catalog.records[name]
+        scan = Scan("audit", record, CLUSTER, head, 0, digests, late or {}, policy_of(world).expiry)
         return [each async for each in audit(server, scan)][-1], [each async for each in export(server, scan)]
 
     audited, events = await server.process.spawn(run())

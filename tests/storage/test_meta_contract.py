@@ -53,6 +53,15 @@ async def test_a_failed_expectation_changes_nothing_and_still_reads(meta):
     assert second == (False, first.revision, first.entries)
 
 
+@pytest.mark.parametrize(
+    "value", [None, b"", b"12", b"12,", b"12,\0", b"12,\xff\xff", b"12-", b"123,x", b"11,x", b"12+\xff"]
+)
+async def test_a_beginning_is_expected_of_a_longer_value(meta, value):
+    await meta.transact(put={} if value is None else {"a": value})
+    outcome = await meta.transact(expect={"a": b"12,"}, put={"b": b""}, read=["b"])
+    assert outcome.succeeded == bool(outcome.entries) == (value in (b"12,\0", b"12,\xff\xff"))
+
+
 async def test_the_revision_moves_only_when_a_key_is_written(meta):
     start = (await meta.transact(put={"a": b"1"})).revision
     assert (await meta.transact()).revision == start

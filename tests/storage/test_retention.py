@@ -27,7 +27,7 @@ KEEP_US = 16 * SECOND_US
 def keeper_of(machine):
     server = machine.server
     return Retention(
-        server.meta, server, server.core.time.now, true_us, lambda: server.core.catalog.histories.values()
+        server.meta, server, server.core.time.now, true_us, lambda: server.core.catalog.records.values()
     )
 
 

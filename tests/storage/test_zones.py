@@ -108,6 +108,17 @@ async def test_with_a_zone_silent_the_others_carry_on_at_once_and_it_is_filled_w
 
 
 @simulated
+async def test_with_a_zone_down_no_write_waits_for_one_slow_server():
+    install, now_s = Install(NINE, zones=ZONES), asyncio.get_running_loop().time
+    install.not_live |= set("ghi")
+    install.disks["d"].sync_s = 1
+    for name in "abc" * 20:
+        began_s = now_s()
+        await install.put(name)
+        assert now_s() - began_s < 0.1
+
+
+@simulated
 async def test_an_install_gains_zones_while_it_runs():
     install = Install(NINE)
     for name in NINE * 10:

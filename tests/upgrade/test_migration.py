@@ -9,7 +9,7 @@ from switchback.ledger.callbacks import SHARED
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.migration import migrated, ready_for, stored_ledger
 from switchback.ledger.records import Join, Leave, Mark, Step, Upgrade
-from switchback.ledger.seal import LATEST_FORMAT, Doubt
+from switchback.ledger.seal import LATEST_FORMAT, UnconfirmedSpan
 from switchback.log.chain import HEADS, read_ledger, read_tail
 from switchback.wire.batch import Death, LongRequests, Unrecorded
 from switchback.wire.node_report import NodeReport
@@ -53,7 +53,11 @@ def test_an_open_block_keeps_its_format_and_a_later_one_has_the_new_counts():
     assert replayed(driver).checkpoint() == driver.ledger.checkpoint()
     assert driver.ledger.state.targets.state_of("valkey").pending_restore == b"{}"
     old, new = (driver.ledger.seal("e", block) for block in (0, 1))
-    assert (old.format, old.counts["included"], old.doubts) == (4, 2, (Doubt("valkey", us(0), us(1)),))
+    assert (old.format, old.counts["included"], old.doubts) == (
+        4,
+        2,
+        (UnconfirmedSpan("valkey", us(0), us(1)),),
+    )
     assert (old.deaths, old.requests, old.outlasting, old.causes) == (None, None, None, ())
     assert (new.format, new.deaths.count, new.requests.recorded) == (LATEST_FORMAT, 0, 1)
 
@@ -121,7 +125,7 @@ def test_long_requests_lengthen_a_doubt_from_format_4_on(format, to_us):
     slow = rows([stamp(0)], [8])._replace(long_requests=LongRequests(us(0.5), 8 * S))
     (driver := with_an_agent(format)).send("a", 65, slow)
     driver.send("g", 65, cache=CacheReport((Vouch("e", 1, Arm.CONTROL, us(1), us(60)),)))
-    assert replayed(driver).seal("e", 0).doubts == (Doubt("valkey", us(0), to_us),)
+    assert replayed(driver).seal("e", 0).doubts == (UnconfirmedSpan("valkey", us(0), to_us),)
 
 
 @simulated

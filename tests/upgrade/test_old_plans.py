@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import Metric
 from switchback.schedule.selectors import parse_selectors
-from tests.reports.logs import history
+from tests.reports.logs import new_record
 from tests.server.clients import CLUSTER, seals, started
 from tests.server.test_split import quartered, scanned
 from verification.simulation.loop import simulated
@@ -21,7 +21,7 @@ def test_a_selector_with_an_escaped_slash_matches_as_it_did():
 
 def test_a_stored_metric_with_the_name_of_a_marker_gets_no_marks():
     metrics = {"error": Metric("lower", series="a_total", per="b_total"), "error.unmatched": Metric("lower")}
-    (rule,) = replace(history().experiment, metrics=metrics).series_rules
+    (rule,) = replace(new_record().experiment, metrics=metrics).series_rules
     assert not rule.unmatched
 
 

@@ -24,4 +24,4 @@ async def test_a_halt_s_verdict_outlasts_an_old_server_s_write(verdict):
     read = await server.process.spawn(server.meta.transact(read=[EXPERIMENTS + "alpha"]))
     stored = json.loads(read.entries[EXPERIMENTS + "alpha"].value)
     assert (stored["format"] == READ_BY_EARLIER_RELEASES) == (verdict is None)
-    assert server.core.catalog.history("alpha").halting_verdict == verdict
+    assert server.core.catalog.record_of("alpha").halting_verdict == verdict

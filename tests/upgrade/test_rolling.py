@@ -185,6 +185,6 @@ async def test_nothing_that_format_6_lacks_is_dealt_or_stored_until_the_upgrade_
     assert (assignment(releases.world).readers, watching()) == ((), {"s3"})
     await releases.restart("s3")
     assert await refused("2") == set()
-    histories = releases.world.install.machines["s1"].server.core.catalog.histories
-    assert ["error" in histories[name].experiment.metrics for name in ("c1", "c2")] == [False, True]
+    records = releases.world.install.machines["s1"].server.core.catalog.records
+    assert ["error" in records[name].experiment.metrics for name in ("c1", "c2")] == [False, True]
     assert {*assignment(releases.world).readers} == watching() == {"s1", "s2", "s3"}

@@ -12,18 +12,19 @@ from playwright.sync_api import expect
 from switchback.analysis.report import ControlError, Interval, MetricResult, Results
 from switchback.api.blocks import Node, Story, WaitingBlock
 from switchback.api.status import Concern, ExperimentStatus, Status
-from switchback.cli.check import Findings, _check_settings
+from switchback.cli.check import Findings, _check_doubled, _check_settings
 from switchback.cli.results import show
 from switchback.schedule.changes import halt
 from switchback.schedule.experiment import Metric
 from switchback.schedule.pauses import Pause
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History, Suspension, Trip
+from switchback.schedule.versions import ExperimentRecord, Suspension, Trip
 from switchback.schedule.withdrawn import withdrawn_in
 from switchback.server.results.fleet import fleet_view
 from switchback.server.results.nodes import with_overdue
 from switchback.web import render
 from switchback.web.overview import Cell
+from switchback.wire.vouch import CacheFinding
 from switchback.wording import concerns, states, verdicts
 from tests.analysis.worlds import experiment, seals, summary
 from tests.web.served import only_chromium
@@ -35,7 +36,7 @@ LIVE = replace(HISTORY, horizon=PLAN.blocks)
 HARM = Suspension(
     trip=Trip(metric="latency_ms", rule="twice_as_bad"),
     from_us=PLAN.start_of(8) + 1,
-    witness="cache-01",
+    worst_cluster="cache-01",
     treated_us=PLAN.start_of(8),
     harmed_us=PLAN.start_of(8),
 )
@@ -61,7 +62,7 @@ def with_rates(errors):
         replace(s, metrics=s.metrics | {"hit": flags(0.6 + 0.04 * s.plan.arm), "error": flags(errors)})
         for s in seals(plan, factor=0.9)
     ]
-    return view_of(sealed, History.begin(plan))
+    return view_of(sealed, ExperimentRecord.begin(plan))
 
 
 def test_a_guardrail_has_one_worst_case(capsys):
@@ -74,8 +75,8 @@ def test_a_guardrail_has_one_worst_case(capsys):
         assert f"at most {first_line}% worse" in text.lower() and f"to +{float(first_line):.1f}%" in text
 
 
-@pytest.mark.parametrize(("reach", "margin"), [(0, "1 ms (1%)"), (20, "1 ms")])
-def test_no_end_of_a_row_passes_the_margin_that_it_is_said_to_be_within(reach, margin):
+@pytest.mark.parametrize(("reach", "high"), [(0, pytest.approx(0.0099)), (20, None)])
+def test_no_end_of_a_row_passes_the_margin_that_it_is_said_to_be_within(reach, high):
     row = MetricResult(
         metric="m", statistic="p99", better="lower", unit="ms", margin=1, guard="safe", control=100
     )
@@ -83,7 +84,7 @@ def test_no_end_of_a_row_passes_the_margin_that_it_is_said_to_be_within(reach, m
     row = row.showing(Interval(0.5, -26, 14))
     assert verdicts.standing(Results(primary="p"), row).label == "Within its margin"
     assert verdicts.as_shown(row).interval == Interval(0.5, -26, 0.99)
-    assert verdicts.margin_of(row) == margin
+    assert (verdicts.margin_of(row), verdicts.in_table(row).relative.high) == ("1 ms (1%)", high)
 
 
 @only_chromium
@@ -119,12 +120,12 @@ def test_a_healthy_run_is_told_to_go_on_and_a_withheld_one_how_to_stop():
 
 @pytest.mark.parametrize("phase", STOPPED)
 def test_an_unsealed_block_s_cell_and_story_say_what_was_served(phase):
-    history, now_us = STOPPED[phase], PLAN.start_of(10)
-    grid = view_of(EARLY, history, 10).grid
+    record, now_us = STOPPED[phase], PLAN.start_of(10)
+    grid = view_of(EARLY, record, 10).grid
     for cluster, letters in zip(grid.clusters, grid.rows, strict=True):
         for block, state in ((7, None), (8, "waiting"), (9, "waiting"), (10, "running"), (11, None)):
             cell, treated = divmod(ord(letters[block]) - ord("a"), 2)
-            withdrawn = withdrawn_in(history, cluster, block, now_us)
+            withdrawn = withdrawn_in(record, cluster, block, now_us)
             assert withdrawn == (phase if state and treated else None)
             assert (cell == Cell.SUSPENDED) == bool(withdrawn)
             if withdrawn:
@@ -153,8 +154,8 @@ def test_after_a_halt_the_fleet_has_no_flip_and_no_more_overdue_blocks():
         status = Status(servers=[], experiments=[ExperimentStatus(PLAN.name, phase, 4, 40, 2, phase)])
         assert len(fleet_view(status, [], [run], set()).flips) == flips
     block = WaitingBlock(PLAN.name, "cache-00", 3, PLAN.start_of(4), 20, 1, [node(35)])
-    for history, later in ((LIVE, 20), (halt(LIVE, PLAN.start_of(6) + 1, "admin"), 2)):
-        (found,) = with_overdue({PLAN.name: history}, [block], PLAN.start_of(24))
+    for record, later in ((LIVE, 20), (halt(LIVE, PLAN.start_of(6) + 1, "admin"), 2)):
+        (found,) = with_overdue({PLAN.name: record}, [block], PLAN.start_of(24))
         assert (found.overdue, found.later) == (True, later)
 
 
@@ -181,7 +182,7 @@ def test_a_wait_for_a_seal_is_trouble_only_if_it_is_overdue(page, tmp_path, over
 
 
 def test_an_empty_install_has_a_sample_that_is_a_valid_file(tmp_path, cli):
-    html = render.page("experiments", rows=[], status=Status(servers=[]), now_us=0)
+    html = render.page("experiments", rows=[], status=Status(servers=[]), now_us=0, reads=True, actions={})
     (tmp_path / "e.toml").write_text(re.search(r'id="sample">(.*?)</code>', html, re.DOTALL)[1])
     cli("create", tmp_path / "e.toml", "--check", "--offline")
 
@@ -191,9 +192,10 @@ def test_an_empty_install_has_a_sample_that_is_a_valid_file(tmp_path, cli):
 )
 def test_one_target_in_several_clusters_is_named_once_and_warned_of(coin, other, warned):
     def driving(name):
-        cache = SimpleNamespace(cache=name, settings=["pool"], problem="", tried_treatment=True)
+        cache = CacheFinding(name, ("pool",), "", tried_treatment=True)
         return SimpleNamespace(caches=[cache])
 
     plan, found = replace(PLAN, coin=coin, control={"pool": 1}, treatment={"pool": 2}), Findings()
-    _check_settings(plan, {"a": driving("p"), "b": driving(other)}, found)
+    for check in _check_settings, _check_doubled:
+        check(plan, {"a": driving("p"), "b": driving(other)}, found)
     assert ("on p (in 2 clusters)." in str(found.settings), len(found.warnings)) == (other == "p", warned)

@@ -8,7 +8,7 @@ from switchback.analysis.report import Check, ControlError, Interval
 from switchback.analysis.verdicts.amounts import from_to
 from switchback.cli.results import show
 from switchback.schedule.experiment import Metric
-from switchback.schedule.versions import History, SetAside
+from switchback.schedule.versions import ExperimentRecord, SetAside
 from switchback.wording import verdicts
 from tests.analysis import test_by_label
 from tests.analysis.test_set_aside import aside, times
@@ -43,7 +43,9 @@ def with_row(view, index, verdict=None, **changes):
 def test_a_breakdown_and_both_answers_fit_a_phone_and_stay_text(page, tmp_path):
     plan = replace(PLAN, labels={"route": (*PLAN.labels["route"], ODD)})
     hours = SetAside(from_us=0, to_us=1, reason=ODD, created_us=0, author="")
-    view = view_of(test_by_label.labelled(plan), replace(History.begin(plan), set_asides=(hours,)), 60)
+    view = view_of(
+        test_by_label.labelled(plan), replace(ExperimentRecord.begin(plan), set_asides=(hours,)), 60
+    )
     opened(page, view, tmp_path, PHONE)
     rows = page.locator("#label-1 > .scroll tbody tr")
     expect(rows).to_have_count(7)
@@ -76,9 +78,11 @@ def test_hours_that_were_set_aside_show_everywhere_and_make_nothing_better(page,
 
 def test_an_edit_and_a_halt_leave_one_count_of_pairs(page, tmp_path, printed):
     plan = experiment(pairs=40, treatment={"pool": 64})
-    history = replace(History.begin(plan), horizon=20).extended(replace(plan, treatment={"pool": 2}), 0)
-    history = replace(history, horizon=60, halted_us=plan.start_of(50))
-    view = view_of(seals(plan, range(50)), history, 60)
+    record = replace(ExperimentRecord.begin(plan), horizon=20).extended(
+        replace(plan, treatment={"pool": 2}), 0
+    )
+    record = replace(record, horizon=60, halted_us=plan.start_of(50))
+    view = view_of(seals(plan, range(50)), record, 60)
     opened(page, view, tmp_path)
     text = printed(view)
     for part, words in (("#left-out", "the 20 blocks before an edit"), ("#evidence", "From 15 pairs")):
@@ -88,7 +92,7 @@ def test_an_edit_and_a_halt_leave_one_count_of_pairs(page, tmp_path, printed):
 
 def test_a_withheld_guardrail_leads_the_checks_and_has_no_breakdown(page, tmp_path, printed):
     failed = Check("recorded", "failed", "Treatment records cost in half as many requests.")
-    view = view_of(SEALS, History.begin(PLAN), 60)
+    view = view_of(SEALS, ExperimentRecord.begin(PLAN), 60)
     view = with_row(view, 2, "withheld", checks=(*view.results.metrics[2].checks, failed))
     opened(page, view, tmp_path)
     expect(page.locator("#checks li:visible").first).to_contain_text("FailedRecordedcost")
@@ -99,7 +103,7 @@ def test_a_withheld_guardrail_leads_the_checks_and_has_no_breakdown(page, tmp_pa
 
 
 def test_every_view_of_overruled_short_blocks_says_so(page, tmp_path, printed):
-    view = view_of(SEALS, History.begin(PLAN), 60)
+    view = view_of(SEALS, ExperimentRecord.begin(PLAN), 60)
     view = with_row(view, 0, "worse", basis="long_holds", effect=1.0, low=0.5, high=1.5)
     opened(page, view, tmp_path)
     for part in ("#over-time", "#clusters", "#label-1"):

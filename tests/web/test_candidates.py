@@ -17,8 +17,8 @@ async def views():
     screen, found = await Screened().start(), []
     for blocks in 0, 6, 24:
         results = await screen.run(blocks)
-        shown = replace(await screen.reader.analyze(screen.history, findings), results=results)
-        found.append(overview(shown, screen.history, screen.world.now_us, {}))
+        shown = replace(await screen.reader.analyze(screen.record, findings), results=results)
+        found.append(overview(shown, screen.record, screen.world.now_us, {}))
     return found
 
 

@@ -11,7 +11,7 @@ from switchback.ledger.seal import Missing
 from switchback.schedule.changes import halt
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History, Suspension, Trip
+from switchback.schedule.versions import ExperimentRecord, Suspension, Trip
 from switchback.schedule.views import Summary
 from switchback.web import render
 from switchback.web.overview import Cell
@@ -27,7 +27,7 @@ FIRST, NOW = 6, 9
 SUSPENSION = Suspension(
     trip=Trip(metric="error", rule="twice_as_bad"),
     from_us=PLAN.start_of(FIRST),
-    witness=min(PLAN.weights),
+    worst_cluster=min(PLAN.weights),
     treated_us=PLAN.start_of(FIRST) - 1,
     harmed_us=PLAN.start_of(FIRST) - 1,
     suspect=False,
@@ -46,10 +46,10 @@ def cells_in(view, cell):
     }
 
 
-@pytest.mark.parametrize(("history", "block"), [(SUSPENDED, NOW), (HALTED, NOW), (HALTED, PLAN.blocks)])
-def test_the_grid_marks_each_block_whose_treatment_was_suspended(history, block):
+@pytest.mark.parametrize(("record", "block"), [(SUSPENDED, NOW), (HALTED, NOW), (HALTED, PLAN.blocks)])
+def test_the_grid_marks_each_block_whose_treatment_was_suspended(record, block):
     treated = (seal for seal in SEALS if seal.plan.arm == Arm.TREATMENT and FIRST <= seal.plan.block <= NOW)
-    marked = cells_in(view_of(SEALED, history, block), Cell.SUSPENDED)
+    marked = cells_in(view_of(SEALED, record, block), Cell.SUSPENDED)
     assert marked == {(seal.cluster, seal.plan.block) for seal in treated}
 
 
@@ -92,9 +92,9 @@ def test_suspended_pairs_are_not_counted_as_evidence():
 
 
 def test_the_page_and_status_both_say_to_halt_a_suspended_run_that_is_worse():
-    history = replace(SUSPENDED, suspensions=(replace(SUSPENSION, from_us=PLAN.start_of(30)),))
-    view = view_of(seals(PLAN, range(30), 1.7), history, 30)
-    results, summary = view.results, Summary.of(history, PLAN.start_of(30))
+    record = replace(SUSPENDED, suspensions=(replace(SUSPENSION, from_us=PLAN.start_of(30)),))
+    view = view_of(seals(PLAN, range(30), 1.7), record, 30)
+    results, summary = view.results, Summary.of(record, PLAN.start_of(30))
     concern = concerns.of_verdict(summary, view.standing.phase, results.verdict, results.headline)
     assert (view.standing.phase, concern.command) == ("suspended", "switchback halt eviction")
     assert results.headline in concern.text and concern.command in render.report(view)
@@ -108,7 +108,7 @@ def test_a_harmed_error_rate_reads_as_two_percentages():
         errors = random.random((SLICES, 50)) < (0.4 if seal.plan.arm else 0.01)
         return replace(seal, metrics=seal.metrics | {"error": summary(errors.astype(float))})
 
-    results = view_of([with_errors(seal) for seal in seals(plan)], History.begin(plan)).results
+    results = view_of([with_errors(seal) for seal in seals(plan)], ExperimentRecord.begin(plan)).results
     assert results.verdict == "harmful" and "(from 0.98% to 39%)" in results.headline
     assert [row.is_share for row in results.metrics] == [False, True]
 

@@ -8,7 +8,7 @@ from playwright.sync_api import expect
 
 from switchback.ledger.seal import Missing
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History, Loss
+from switchback.schedule.versions import ExperimentRecord, Loss
 from switchback.web import overview
 from tests.analysis.worlds import experiment, seals
 from tests.web.served import only_chromium
@@ -37,7 +37,7 @@ def with_a_node_missing():
         else seal
         for seal in seals(plan, range(120), requests=1)
     ]
-    return view_of(sealed, History.begin(plan), block=120)
+    return view_of(sealed, ExperimentRecord.begin(plan), block=120)
 
 
 @SIZES
@@ -70,11 +70,11 @@ def test_a_withheld_number_is_out_of_sight_until_asked_for(page, tmp_path):
 
 
 def test_the_settings_in_force_are_shown_before_any_of_their_blocks_is_sealed(page, tmp_path):
-    history = History.begin(plan := replace(PLAN, treatment={"pool": 64}))
-    history = replace(history, horizon=20).extended(replace(plan, treatment={"pool": 2}), 0)
+    record = ExperimentRecord.begin(plan := replace(PLAN, treatment={"pool": 64}))
+    record = replace(record, horizon=20).extended(replace(plan, treatment={"pool": 2}), 0)
     sealed = [seal for seal in SEALS if seal.plan.block < 18]
     for block, live, old in ((19, "pool = 64", []), (20, "pool = 2", ["pool = 64"])):
-        opened(page, view_of(sealed, history, block), tmp_path)
+        opened(page, view_of(sealed, record, block), tmp_path)
         expect(page.locator("#settings code")).to_have_text(live)
         expect(page.locator("#old-settings code")).to_have_text(old)
 
@@ -84,8 +84,8 @@ def test_a_restore_and_a_verdict_from_the_long_holds_are_named(page, tmp_path):
     loss = Loss(
         restored_us=at_us, leases_end_us=PLAN.start_of(32), first_blocks=dict.fromkeys(PLAN.weights, 30)
     )
-    history = replace(HISTORY, horizon=32, halted_us=at_us, loss=loss)
-    view = view_of([seal for seal in SEALS if seal.plan.block < 30], history)
+    record = replace(HISTORY, horizon=32, halted_us=at_us, loss=loss)
+    view = view_of([seal for seal in SEALS if seal.plan.block < 30], record)
     held = replace(view.results.metrics[0], basis="long_holds", effect=1.0, low=0.5, high=1.5)
     results = replace(view.results, basis="long_holds", metrics=(held, *view.results.metrics[1:]))
     opened(page, replace(view, results=results), tmp_path)
@@ -116,7 +116,9 @@ def test_long_names_and_odd_text_stay_in_their_places(page, tmp_path, size):
 
 
 def test_a_large_grid_can_be_zoomed_and_walked(page, tmp_path):
-    opened(page, view_of([], History.begin(experiment(clusters=400, pairs=504)), block=500), tmp_path)
+    opened(
+        page, view_of([], ExperimentRecord.begin(experiment(clusters=400, pairs=504)), block=500), tmp_path
+    )
     expect(page.locator(".legend")).to_contain_text("to come (202,800)")
     assert page.locator("*").count() < 200
     zoom = page.get_by_role("button", name="Zoom in")

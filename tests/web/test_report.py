@@ -8,10 +8,10 @@ from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.results import results
 from switchback.api.blocks import LateStream, Story
 from switchback.api.status import ServerStatus, Status
-from switchback.ledger.seal import Doubt, Gone, Missing
+from switchback.ledger.seal import Gone, Missing, UnconfirmedSpan
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History, Suspension, Trip
+from switchback.schedule.versions import ExperimentRecord, Suspension, Trip
 from switchback.server.results.blocks import detail, lost_to, summarize
 from switchback.server.results.fleet import exclusions, fleet_view
 from switchback.server.results.owners import SelfReport
@@ -79,7 +79,7 @@ def story_of(seal, late=0):
 
 def test_trouble_is_named_in_the_story_and_the_fleet_view():
     plan = SEALS[0].plan
-    doubts = (Doubt("<cache>", plan.start_us, plan.end_us),)
+    doubts = (UnconfirmedSpan("<cache>", plan.start_us, plan.end_us),)
     seal = replace(SEALS[0], excluded={"cache_unconfirmed": SEALS[0].confirmed}, doubts=doubts)
     html = render.page("block", story=story_of(seal, 1234), arm="control", neighbours=[], metrics={})
     for text in ("1,234 late measurements", "&lt;tardy&gt;", "&lt;cache&gt;", "Cache unconfirmed"):
@@ -133,17 +133,17 @@ def test_a_cluster_that_cannot_apply_one_arm_stays_listed_under_the_other():
 
 
 def test_history_says_what_an_edit_changed_and_whether_it_took_effect():
-    def edited(history, first_block, **changes):
-        return replace(history, horizon=first_block).extended(replace(history.experiment, **changes), 0)
+    def edited(record, first_block, **changes):
+        return replace(record, horizon=first_block).extended(replace(record.experiment, **changes), 0)
 
-    history = History.begin(experiment(treatment={"pool": 64, "on": False}))
-    history = edited(
-        history, 4, treatment={"pool": 2, "on": False}, blocks=60, weights={"cache-00": 1.0, "new": 1.0}
+    record = ExperimentRecord.begin(experiment(treatment={"pool": 64, "on": False}))
+    record = edited(
+        record, 4, treatment={"pool": 2, "on": False}, blocks=60, weights={"cache-00": 1.0, "new": 1.0}
     )
-    history = edited(history, 8, metrics={"latency_ms": Metric("lower", margin=0.0)})
-    history = edited(edited(history, 8, seed=2), 12, treatment={})
-    history = replace(history, halted_us=PLAN.start_of(11) + 5)
-    assert [describe_version(history, version) for version in history.versions] == [
+    record = edited(record, 8, metrics={"latency_ms": Metric("lower", margin=0.0)})
+    record = edited(edited(record, 8, seed=2), 12, treatment={})
+    record = replace(record, halted_us=PLAN.start_of(11) + 5)
+    assert [describe_version(record, version) for version in record.versions] == [
         "version 1, from block 0, at 1970-01-01 00:00:00 UTC",
         "version 2, from block 4, at 1970-01-01 04:00:00 UTC: added new; "
         "removed cache-01, cache-02, cache-03; `treatment.pool` from `64` to `2`; "
@@ -153,7 +153,7 @@ def test_history_says_what_an_edit_changed_and_whether_it_took_effect():
         "version 5, which never took effect, as the halt came first: "
         "`treatment.pool` unset, from `2`; `treatment.on` unset, from `false`",
     ]
-    assert describe_halt(history, history.halted_us).startswith("in block 11 of 60")
+    assert describe_halt(record, record.halted_us).startswith("in block 11 of 60")
 
 
 def test_numbers_are_written_out():
@@ -170,8 +170,8 @@ def test_numbers_are_written_out():
 @pytest.mark.parametrize("blocks", [0, 12, 14])
 @pytest.mark.parametrize("halted", [False, True])
 def test_an_early_or_halted_experiment_has_a_report(blocks, halted):
-    history = replace(HISTORY, horizon=blocks, halted_us=PLAN.start_of(blocks) if halted else None)
-    html = render.report(view_of([seal for seal in SEALS if seal.plan.block < blocks], history, blocks))
+    record = replace(HISTORY, horizon=blocks, halted_us=PLAN.start_of(blocks) if halted else None)
+    html = render.report(view_of([seal for seal in SEALS if seal.plan.block < blocks], record, blocks))
     assert ("too few blocks" in html) == (blocks == 0)
     assert "None" not in html
 
@@ -190,7 +190,7 @@ def test_a_server_that_is_only_slow_is_not_called_down():
 
 def test_a_suspension_is_a_state_and_is_urgent():
     at_us, trip = PLAN.start_of(9), Trip(metric="error", rule="twice_as_bad")
-    suspension = Suspension(trip=trip, from_us=at_us, witness="cache-00", treated_us=0, harmed_us=at_us)
+    suspension = Suspension(trip=trip, from_us=at_us, worst_cluster="cache-00", treated_us=0, harmed_us=at_us)
     view = view_of([], replace(HISTORY, suspensions=(suspension,)), 10)
     assert view.standing.phase == "suspended" and "suspended on every cluster" in render.report(view)
     concern = concerns.of_verdict(view.summary, "suspended", "undecided", "")

@@ -20,8 +20,8 @@ ASIDE = replace(
 
 def after_an_edit(**changes):
     """It is in force, and none of its blocks is sealed."""
-    history = replace(HISTORY, horizon=30).extended(replace(PLAN, **changes), PLAN.start_of(29))
-    return view_of([seal for seal in SEALS if seal.plan.block < 30], history, 31)
+    record = replace(HISTORY, horizon=30).extended(replace(PLAN, **changes), PLAN.start_of(29))
+    return view_of([seal for seal in SEALS if seal.plan.block < 30], record, 31)
 
 
 def test_the_estimate_over_time_says_that_it_is_of_the_short_blocks():

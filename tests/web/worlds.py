@@ -8,19 +8,19 @@ from switchback.analysis.inputs.panel import Panel
 from switchback.api.overview import Overview
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.web import render
 from switchback.web.overview import findings, overview
 from tests.analysis.worlds import experiment, seals, summary
 
 PLAN = experiment(metrics={"latency_ms": Metric("lower", (0.5, 0.99), unit="ms")})
 SEALS = seals(PLAN)
-HISTORY = History.begin(PLAN)
+HISTORY = ExperimentRecord.begin(PLAN)
 LAPTOP, PHONE = {"width": 1280, "height": 800}, {"width": 390, "height": 740}
 
 
-def view_of(sealed, history=HISTORY, block=PLAN.blocks, late=None, **more):
-    view = overview(findings(Panel.of(sealed), history), history, PLAN.start_of(block), late or {}, **more)
+def view_of(sealed, record=HISTORY, block=PLAN.blocks, late=None, **more):
+    view = overview(findings(Panel.of(sealed), record), record, PLAN.start_of(block), late or {}, **more)
     return msgspec.json.decode(msgspec.json.encode(view), type=Overview)
 
 
@@ -37,7 +37,7 @@ def with_guardrails(error_factor, error=None, **changes):
         means = {"hit": 0.8, "error": 0.000025 * error_factor**seal.plan.arm}
         flags = {name: summary(mean * random.normal(1, 0.1, (SLICES, 50))) for name, mean in means.items()}
         found.append(replace(seal, metrics=seal.metrics | flags))
-    return found, History.begin(plan)
+    return found, ExperimentRecord.begin(plan)
 
 
 def withheld():

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -15,17 +16,18 @@ from switchback.analysis.estimates.ratios import ratio_series
 from switchback.analysis.inputs.infer_design import infer_design
 from switchback.analysis.inputs.neighbours import neighbours_in
 from switchback.analysis.inputs.panel import Panel
-from switchback.analysis.inputs.table import NO_ARM, Begun, Schedule, Series, Table
+from switchback.analysis.inputs.table import NO_ARM, Begun, Flags, Schedule, Series, Table
 from switchback.analysis.plans import planning
+from switchback.analysis.plans.apart import kept_apart
 from switchback.analysis.report import Breakdown, Results
 from switchback.analysis.results import results
 from switchback.analysis.verdicts.decision import analyze
 from switchback.ledger.seal import Seal
-from switchback.schedule.experiment import Experiment, Metric
+from switchback.schedule.experiment import MINUTE_US, Experiment, Metric
 from switchback.schedule.pauses import Pause
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
 from switchback.schedule.screen import Step
-from switchback.schedule.versions import History, SetAside
+from switchback.schedule.versions import ExperimentRecord, SetAside
 from verification.calibration import latency
 from verification.calibration.layout import Floats, Ints
 from verification.calibration.world import Run
@@ -45,13 +47,27 @@ def after_every_pair(run: Run, step: int = 1) -> Iterator[Results]:
     return (analyze(table.first(pairs)) for pairs in range(step, table.pairs + 1, step))
 
 
+def after(run: Run, hours: int) -> Results:
+    return analyze(_table(run).first(hours * 60 * MINUTE_US // (2 * run.experiment.block_us)))
+
+
 def beside(run: Run, others: Iterable[Experiment], step: int) -> Iterator[Results]:
     """Every `step` pairs, with other experiments on the same clusters."""
     table, experiment = _table(run), run.experiment
     traffic = dict(zip(table.clusters, run.counts.sum(axis=(1, 2)).tolist(), strict=True))
-    neighbours = neighbours_in(experiment, range(experiment.blocks), traffic, map(History.begin, others))
+    neighbours = neighbours_in(
+        experiment, range(experiment.blocks), traffic, map(ExperimentRecord.begin, others)
+    )
     table = replace(table, neighbours=tuple(neighbours))
     return (analyze(table.first(pairs)) for pairs in range(step, table.pairs + 1, step))
+
+
+def created_in_turn(experiments: Iterable[Experiment]) -> list[Experiment]:
+    """Each with the schedule that `create` would give it, beside those before it."""
+    created: list[Experiment] = []
+    for each in experiments:
+        created.append(kept_apart(each, map(ExperimentRecord.begin, created)))
+    return created
 
 
 def in_buckets(run: Run, edges: Floats, counts: Ints, step: int) -> Iterator[Results]:
@@ -96,7 +112,9 @@ def panel_of(seals: Iterable[Seal]) -> Panel:
 
 
 def from_panel(panel: Panel, experiment: Experiment) -> Results:
-    return results(panel, msgspec.structs.replace(History.begin(experiment), horizon=experiment.blocks))
+    return results(
+        panel, msgspec.structs.replace(ExperimentRecord.begin(experiment), horizon=experiment.blocks)
+    )
 
 
 def setting_aside(panel: Panel, experiment: Experiment, stretches: Iterable[range]) -> Results:
@@ -108,10 +126,10 @@ def setting_aside(panel: Panel, experiment: Experiment, stretches: Iterable[rang
         )
         for s in stretches
     )
-    history = msgspec.structs.replace(
-        History.begin(experiment), horizon=experiment.blocks, set_asides=set_asides
+    record = msgspec.structs.replace(
+        ExperimentRecord.begin(experiment), horizon=experiment.blocks, set_asides=set_asides
     )
-    return results(panel, history)
+    return results(panel, record)
 
 
 def pausing(panel: Panel, experiment: Experiment, blocks: Iterable[int]) -> Results:
@@ -121,7 +139,8 @@ def pausing(panel: Panel, experiment: Experiment, blocks: Iterable[int]) -> Resu
         Pause(id=str(each), from_us=start_of(each), until_us=start_of(each + 1)) for each in blocks
     )
     return results(
-        panel, msgspec.structs.replace(History.begin(experiment), horizon=experiment.blocks, pauses=pauses)
+        panel,
+        msgspec.structs.replace(ExperimentRecord.begin(experiment), horizon=experiment.blocks, pauses=pauses),
     )
 
 
@@ -176,9 +195,23 @@ def _question(
     )
 
 
+def _in_blocks(run: Run, kept: Flags) -> Run:
+    """With nothing in the others, as `read_run` has it."""
+
+    def only(array: Any) -> Any:
+        return None if array is None else array * (kept if array.ndim == 2 else kept[:, None])
+
+    fields = "counts", "excluded", "missing", "histograms", "unrecorded", "deaths"
+    sums = {name: only(each) for name, each in run.sums.items()}
+    arms = np.where(kept, run.arms, NO_ARM).astype(np.int8)
+    return replace(run, arms=arms, sums=sums, **{name: only(getattr(run, name)) for name in fields})
+
+
 def _table(run: Run) -> Table:
     experiment = run.experiment
-    schedule = replace(Schedule.of(experiment.design), arms=run.arms)
+    schedule = Schedule.of(experiment.design)
+    run = _in_blocks(run, schedule.free) if schedule.quiet else run
+    schedule = replace(schedule, arms=run.arms)
     counts = run.counts.astype(np.float64)
     series = {name: Series(counts, run.sums[name], metric) for name, metric in experiment.metrics.items()}
     if run.histograms is not None:
@@ -197,6 +230,7 @@ def _table(run: Run) -> Table:
         begun=None if run.unrecorded is None else Begun(whole + run.unrecorded, run.unrecorded, 0 * whole),
         excluded=run.excluded[..., KEPT].sum(axis=2, dtype=np.float64),
         missing=run.missing,
+        kept=schedule.free if schedule.quiet else None,
         block_us=experiment.block_us,
         washout_us=experiment.washout_us,
         settles_within_us=experiment.settles_within_us,

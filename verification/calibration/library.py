@@ -131,7 +131,7 @@ class Library:
 
 
 @lru_cache(maxsize=8)
-def histories(library: Library, case: str, lengths: Lengths) -> Histories:
+def records(library: Library, case: str, lengths: Lengths) -> Histories:
     experiment = library.experiment(lengths)
     rows: dict[int, Floats] = {}
     truths = []

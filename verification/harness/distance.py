@@ -20,7 +20,9 @@ _DEVICE, _TABLE = "apart", 70
 _TUNSETIFF, _BARE_IP_PACKETS = 0x400454CA, 0x1001
 
 
-def set_apart(regions: Sequence[Sequence[str]], round_trips_ms: Sequence[float]) -> None:
+def set_apart(
+    regions: Sequence[Sequence[str]], round_trips_ms: Sequence[float], only_ports: Sequence[int] = ()
+) -> None:
     """Given each region's hosts, and the round trip of each pair: the first region's pairs come first.
 
     It lasts as long as the sandbox, and `network.dropping` goes first.
@@ -28,7 +30,7 @@ def set_apart(regions: Sequence[Sequence[str]], round_trips_ms: Sequence[float])
     for number, (pair, round_trip_ms) in enumerate(
         zip(combinations(regions, 2), round_trips_ms, strict=True)
     ):
-        _link(f"{_DEVICE}{number}", _TABLE + number, pair, round_trip_ms)
+        _link(f"{_DEVICE}{number}", _TABLE + number, pair, round_trip_ms, only_ports)
 
 
 def zones_of(servers: int) -> Sequence[str]:
@@ -51,14 +53,20 @@ def bytes_between() -> int:
     return sum(counters.bytes_sent for name, counters in devices.items() if name.startswith(_DEVICE))
 
 
-def _link(name: str, table: int, pair: Sequence[Sequence[str]], round_trip_ms: float) -> None:
+def _link(
+    name: str, table: int, pair: Sequence[Sequence[str]], round_trip_ms: float, ports: Sequence[int]
+) -> None:
     device = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(device, _TUNSETIFF, struct.pack("16sH", name.encode(), _BARE_IP_PACKETS))
     network.run("ip", "link", "set", name, "up", "txqueuelen", 20_000)
     network.run("ip", "route", "add", "default", "dev", name, "table", table)
+    kinds: list[tuple[object, ...]] = [
+        ("ipproto", "tcp", end, port) for port in ports for end in ("sport", "dport")
+    ] or [()]
     for senders, receivers in permutations(pair):
-        for sender, receiver in product(senders, receivers):
-            network.run("ip", "rule", "add", "iif", sender, "to", network.address(receiver), "table", table)
+        for sender, receiver, kind in product(senders, receivers, kinds):
+            to = network.address(receiver)
+            network.run("ip", "rule", "add", "iif", sender, "to", to, *kind, "table", table)
     multiprocessing.get_context("fork").Process(
         target=_hold, args=(device, round_trip_ms / 2000), daemon=True
     ).start()

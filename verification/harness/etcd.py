@@ -54,8 +54,10 @@ def waiting(install: Install, name: str) -> str:
 def vacant(install: Install, name: str) -> list[str]:
     """The servers whose seats are vacant, as `name` knows them."""
     manifest = install.manifest()
-    seats = json.loads(fetch(install.bundle(name).tls(), f"{manifest.server(name).etcd_peer_url}/members"))
-    urls = [seat["peerURLs"][0] for seat in seats if len(seat["peerURLs"]) > 1]
+    etcd_members = json.loads(
+        fetch(install.bundle(name).tls(), f"{manifest.server(name).etcd_peer_url}/members")
+    )
+    urls = [etcd_member["peerURLs"][0] for etcd_member in etcd_members if len(etcd_member["peerURLs"]) > 1]
     return [server.name for server in manifest.servers if server.etcd_peer_url in urls]
 
 

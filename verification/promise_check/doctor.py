@@ -245,7 +245,7 @@ def lies(r: Record) -> Iterator[Lie]:
     story = next(read for read in r.of("story") if read["story"]["state"] != "sealed")
     yield read_checks.pages, story, "page_has_metric", True
     acts = r.of("acts")[0]
-    yield read_checks.history, acts, "entries", [*acts["entries"], acts["entries"][-1]]
+    yield read_checks.record, acts, "entries", [*acts["entries"], acts["entries"][-1]]
     yield from wrong_answers(r, read_checks.doors, read_checks.secrecy, read_checks.backups)
     yield checks.recovery, r.final[name]["audit"], 0, 1
 

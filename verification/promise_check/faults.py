@@ -69,14 +69,14 @@ class Faults:
 
     def back_up(self, name: str) -> None:
         with self.fault("back_up", servers=[name]), self.servers.paused(name):
-            shutil.copytree(self.servers.data(name), self.nodes.folder / "backup")
+            shutil.copytree(self.servers.data(name), self.nodes.folder / f"backup-{name}")
 
     def empty(self, name: str) -> None:
         disks.replace(self.servers.data(name))
         self.servers.data(name).mkdir()
 
     def roll_back(self, name: str) -> None:
-        disks.replace(self.servers.data(name), self.nodes.folder / "backup")
+        disks.replace(self.servers.data(name), self.nodes.folder / f"backup-{name}")
 
     def corrupt(self, name: str) -> None:
         draw = random.Random(self.seed + 7)

@@ -16,6 +16,7 @@ from .clocks_behind import ClocksBehind
 from .diary import Diary
 from .endings import Endings
 from .full_disk import FullDisk
+from .launch import Launch
 from .long_blocks import LongBlocks
 from .losing_arm import LosingArm, PlainLoss
 from .loss import Loss
@@ -23,7 +24,9 @@ from .node_clocks import NodeClocks
 from .odd_sources import OddSources
 from .outages import Outages
 from .own_disk import OwnDisk
+from .pauses import Pauses
 from .plan import STARTS
+from .quiet import Quiet
 from .reader_faults import ReaderFaults
 from .rebuild import Rebuild
 from .regions import Homes, Regions
@@ -61,6 +64,8 @@ STAGES = {
     "plain-loss": PlainLoss,
     "wholeness": Wholeness,
     "rebuild": Rebuild,
+    "pauses": Pauses,
+    "quiet": Quiet,
     "zones": Zones,
     "regions": Regions,
     "homes": Homes,
@@ -87,8 +92,8 @@ def play(
         Loss(folder, seed, count).run()
     elif part == "relays":
         Relays(folder, seed, count, starts).run()
-    elif part == "candidates":
-        Candidates(folder, seed, count, starts=0).run()
+    elif part in ("candidates", "launch"):
+        (Launch if part == "launch" else Candidates)(folder, seed, count, starts=0).run()
     elif part == "upgrade":
         old_format, _, python = old.partition("=")
         Upgrade(folder, seed, count, Path(python), int(old_format)).run()

@@ -17,7 +17,7 @@ from .record import Record
 RECONNECT_US = 3 * SECOND
 SEALED_STATES = (3, 4, 5, 6, 7, 9)  # Of a cell in the web page's grid.
 AFTER_HALT_STATE = 8  # It may be sealed or not.
-SUSPENDED_STATE = 10  # It is sealed, unless its block still runs or a halt ended it.
+SUSPENDED_STATE = 10  # The page also marks a block that runs, waits for its seal, or that a halt ended.
 
 
 def judged(r: Record, check: str) -> Findings:
@@ -121,7 +121,7 @@ def pages(r: Record) -> Findings:
                 if state == SUSPENDED_STATE and arm == 1 and key in suspended:
                     if block >= latest:
                         continue
-                    sealed = True
+                    sealed = key in read["seals"]
                 if sealed and key not in read["seals"]:
                     yield f"{name} {key}: sealed in the grid of {read['server']}, and then not in `blocks`"
                 elif sealed and "CT"[arm] != r.final[name]["schedule"]["arms"][cluster][block]:
@@ -139,7 +139,7 @@ def secrecy(r: Record) -> Findings:
     yield from judged(r, "secrecy")
 
 
-def history(r: Record) -> Findings:
+def record(r: Record) -> Findings:
     """The history holds each confirmed act once, and nothing else, on every server and for good"""
     entries = [entry for acts in r.of("acts") for entry in acts["entries"]]
     credentials = [event["id"] for event in r.of("credential")]

@@ -8,7 +8,7 @@ import numpy as np
 
 from . import candidate_checks as cc
 from . import checks as c
-from . import doctor
+from . import doctor, launch, pauses, quiet
 from . import ending_checks as ec
 from . import fleet_checks as fc
 from . import pacing_checks as pc
@@ -30,7 +30,7 @@ Check = Callable[[Record], c.Findings]
 OF_ROWS = (c.labels, c.no_guessing, c.exactly_once, c.tallies, c.agreement)
 UNDER_FAULTS = (
     *(*OF_ROWS, c.leases, c.halts, c.acknowledgements, c.crashes, c.edits, c.nothing_partial, c.patience),
-    *(rc.seals_stay, rc.results, rc.pages, rc.secrecy, rc.history, rc.backups, rc.doors, c.recovery),
+    *(rc.seals_stay, rc.results, rc.pages, rc.secrecy, rc.record, rc.backups, rc.doors, c.recovery),
     *(ec.deaths, c.vouching),
 )
 AFTER_A_LOSS = (*OF_ROWS, rc.survivors, rc.spools_after_a_loss, rc.backups, rc.saved_results, c.recovery)
@@ -95,6 +95,8 @@ PARTS: dict[str, tuple[Sequence[Check], Callable[[Record], Iterator[doctor.Lie]]
     "losing-arm": ((*IN_ANY_FLEET, verdict_halts), doctor.lies_about_a_verdict),
     "wholeness": ((*IN_ANY_FLEET, wholeness), doctor.lies_about_wholeness),
     "rebuild": (IN_A_REBUILD, doctor.lies_about_a_rebuild),
+    "pauses": ((*IN_ANY_FLEET, c.edits, c.halts, pauses.pauses), pauses.lies),
+    "quiet": ((*IN_ANY_FLEET, c.edits, quiet.quiet), quiet.lies),
     "zones": ((*IN_ANY_FLEET, fc.zones), doctor.lies_about_zones),
     "regions": ((*IN_ANY_FLEET, gc.regions, gc.nearness), gc.lies),
     "homes": (WITH_HOMES, gc.lies),
@@ -103,6 +105,7 @@ PARTS: dict[str, tuple[Sequence[Check], Callable[[Record], Iterator[doctor.Lie]]
         (*NOTHING_LOST, rc.seals_stay, yc.tables_expire, cc.targets, cc.absences, cc.screen),
         cc.lies,
     ),
+    "launch": ((*NOTHING_LOST, rc.seals_stay, yc.tables_expire, cc.targets, launch.launches), launch.lies),
     "upgrade": ((*NOTHING_LOST, fc.nobody_healthy_is_named, c.patience, upgrades), doctor.lies_in_an_upgrade),
 }
 
@@ -145,7 +148,7 @@ def print_figures(r: Record) -> None:
 def judge(record: Record) -> tuple[dict[str, list[str]], list[str]]:
     """What each check finds, and the checks that miss a falsified record."""
     checks, untruths = PARTS[part := record.of("part")[0]["name"]]
-    experiments = Candidates.experiments if part == "candidates" else EXPERIMENTS
+    experiments = Candidates.experiments if part in ("candidates", "launch") else EXPERIMENTS
     findings = {check.__name__: list(dict.fromkeys(check(record))) for check in checks}
     if absent := {e.name for e in experiments} - set(record.final):
         return findings | {"recovery": [f"{absent} could not be exported", *findings["recovery"]]}, list(

@@ -106,13 +106,17 @@ class Worker:
         """How well it knows fleet time, which the SDK does not show."""
         from switchback.node.spool.spool import Spool  # Earlier releases run this file too, and lack it.
 
-        see_fix = Spool.see_fix
+        see_time_bounds = Spool.see_time_bounds
 
-        def noting(spool: Spool, fix: Any) -> None:
-            self.diary.note("interval", node=self.spec["number"], width_us=fix.then.high_us - fix.then.low_us)
-            see_fix(spool, fix)
+        def noting(spool: Spool, time_bounds: Any) -> None:
+            self.diary.note(
+                "interval",
+                node=self.spec["number"],
+                width_us=time_bounds.then.high_us - time_bounds.then.low_us,
+            )
+            see_time_bounds(spool, time_bounds)
 
-        Spool.see_fix = noting  # type: ignore[method-assign,assignment]
+        Spool.see_time_bounds = noting  # type: ignore[method-assign,assignment]
 
     def apply(self, experiment: str, arm: str, settings: Any) -> None:
         time.sleep(self.random.random() / 10)

@@ -15,8 +15,8 @@ import msgspec
 from switchback.cli.client import Client, segment
 from switchback.cli.scans import AuditReport
 from switchback.fleet.reconcile import by_block, figures_differ, recorded_figures, sealed_figures, total
+from switchback.fleet.recorder import Diary
 from switchback.fleet.report import Row
-from switchback.fleet.witness import Diary
 from switchback.schedule.experiment import Experiment
 from switchback.wire.stamp import Status
 from verification.scenarios.findings import Finding, none_of

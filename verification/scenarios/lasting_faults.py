@@ -4,7 +4,7 @@ Each fault outlasts the time after which a launcher takes a member for dead.
 """
 
 from switchback.deploy.etcd.lookout import LOOK_EVERY_S
-from switchback.deploy.etcd.vacancy import DEAD_AFTER_S
+from switchback.deploy.etcd.placeholder_members import DEAD_AFTER_S
 from verification.harness import etcd, network
 from verification.harness.network import others
 from verification.scenarios.findings import none_of

@@ -12,8 +12,8 @@ import numpy as np
 
 from switchback.clock import SECOND_US
 from switchback.fleet.reconcile import category
+from switchback.fleet.recorder import Diary
 from switchback.fleet.report import rows
-from switchback.fleet.witness import Diary
 from switchback.wire.stamp import Status
 from verification.harness import network
 from verification.harness.network import FAR, NODES, SERVERS

@@ -20,7 +20,7 @@ from switchback.config import ClientConfig
 from switchback.errors import InputError, UnavailableError
 from switchback.fleet.report import Row
 from switchback.schedule.implied import without_implied
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from verification.harness.api import POLL_S
 from verification.scenarios import judge
 from verification.scenarios.findings import Finding, Outcome, none_of
@@ -42,7 +42,7 @@ class Sighting(msgspec.Struct, frozen=True):
 class Evidence(msgspec.Struct, frozen=True):
     """What the servers showed by the end. `compare` needs no more of them."""
 
-    history: History
+    record: ExperimentRecord
     seals: list[SealedBlock]
     problems: list[str]
     reads: int
@@ -51,7 +51,7 @@ class Evidence(msgspec.Struct, frozen=True):
 
     def reader(self) -> Reader:
         """It polls nothing."""
-        reader = Reader(ClientConfig(ingest=(), api=(), authority=""), self.history.experiment, self.seals)
+        reader = Reader(ClientConfig(ingest=(), api=(), authority=""), self.record.experiment, self.seals)
         reader.problems, reader.reads = self.problems, self.reads
         return reader
 
@@ -59,7 +59,7 @@ class Evidence(msgspec.Struct, frozen=True):
 def watch(name: str, file: Path, done: Callable[[Reader], bool] = lambda _: False) -> int:
     """Until done or interrupted. Returns how often it read."""
     client = Client(patience_s=60)
-    reader = Reader(client.config, _history(client, name).experiment)
+    reader = Reader(client.config, _record(client, name).experiment)
     seals = problems = 0
     with file.open("ab", buffering=0) as output, suppress(KeyboardInterrupt):
         last = False
@@ -81,16 +81,20 @@ def sightings(name: str, watched: Path) -> list[Sighting]:
 
 def verdict(name: str, records: Path, watched: Path | None, wait_s: float, allow_missing: bool) -> Outcome:
     client = Client(patience_s=60)
-    history = _history(client, name)
-    if (listed := sorted(without_implied(history.experiment).metrics)) != ["error", "hit", "latency_ms"]:
+    experiment_record = _record(client, name)
+    if (listed := sorted(without_implied(experiment_record.experiment).metrics)) != [
+        "error",
+        "hit",
+        "latency_ms",
+    ]:
         raise InputError(f"The judge needs the metrics latency_ms, hit and error, and {name} has {listed}.")
     files = sorted(records.rglob("fleet-*.jsonl"))
-    if not (record := inside(history, [row for file in files for row in lines(file, Row)])):
+    if not (record := inside(experiment_record, [row for file in files for row in lines(file, Row)])):
         raise InputError(f"No fleet-*.jsonl under {records} has measurements inside the experiment {name}.")
     seen = sightings(name, watched) if watched else []
     if watched and not seen:
         raise InputError(f"{watched} has nothing on {name}. Give the file that `watch {name}` wrote.")
-    needed = {(row.cluster, min(row.last_block, history.blocks - 1)) for row in record}
+    needed = {(row.cluster, min(row.last_block, experiment_record.blocks - 1)) for row in record}
     evidence = gather(client, name, seen, needed, wait_s)
     findings = [
         Finding("machines' records", len(files)),
@@ -100,16 +104,16 @@ def verdict(name: str, records: Path, watched: Path | None, wait_s: float, allow
     return Outcome(name, "recorded", all(finding.met for finding in findings), findings)
 
 
-def inside(history: History, rows: Sequence[Row]) -> list[Row]:
+def inside(record: ExperimentRecord, rows: Sequence[Row]) -> list[Row]:
     """Those that may have finished within the experiment."""
-    mine = (row for row in rows if row.experiment == history.name)
-    return [row for row in mine if row.block < history.blocks and row.last_block >= 0]
+    mine = (row for row in rows if row.experiment == record.name)
+    return [row for row in mine if row.block < record.blocks and row.last_block >= 0]
 
 
 def gather(client: Client, name: str, seen: Sequence[Sighting], needed: set[Key], wait_s: float) -> Evidence:
     """Wait that long at most for the needed seals, and then read all from every server."""
-    history = _history(client, name)
-    reader = Reader(client.config, history.experiment, [each.seal for each in seen if each.seal])
+    record = _record(client, name)
+    reader = Reader(client.config, record.experiment, [each.seal for each in seen if each.seal])
     reader.problems += (each.problem for each in seen if each.problem)
     deadline_s = time.monotonic() + wait_s
     while not all(key in reader.seals for key in needed) and time.monotonic() < deadline_s:
@@ -123,20 +127,20 @@ def gather(client: Client, name: str, seen: Sequence[Sighting], needed: set[Key]
     seals = [replace(seal, late=reader.late[key]) for key, seal in list(reader.seals.items())]
     blocks = 1 + max(block for _, block in [*needed, *reader.seals])
     arms = judge.schedule(client, name, blocks)
-    return Evidence(history, seals, reader.problems, reader.reads, answered, arms)
+    return Evidence(record, seals, reader.problems, reader.reads, answered, arms)
 
 
 def compare(record: Sequence[Row], evidence: Evidence, allow_missing: bool) -> Iterator[Finding]:
-    reader, history = evidence.reader(), evidence.history
+    reader, experiment_record = evidence.reader(), evidence.record
     stored = judge.stored(reader)
     least, most = Counter[str](), Counter[str]()
     for row in record:
-        least[row.cluster] += row.count * (row.block >= 0 and row.last_block < history.blocks)
+        least[row.cluster] += row.count * (row.block >= 0 and row.last_block < experiment_record.blocks)
         most[row.cluster] += row.count
     yield Finding("measurements recorded inside the experiment", least.total())
     yield Finding("measurements sealed, or late", stored.total())
     yield Finding("servers that answered at the end", evidence.servers_answering, at_least=1)
-    yield from judge.labels(record, [], evidence.arms, history.experiment)
+    yield from judge.labels(record, [], evidence.arms, experiment_record.experiment)
     yield none_of(
         "clusters whose sealed and late measurements are not those recorded",
         [f"{c}: {stored[c]} of {least[c]}" for c in stored | most if not least[c] <= stored[c] <= most[c]],
@@ -145,10 +149,10 @@ def compare(record: Sequence[Row], evidence: Evidence, allow_missing: bool) -> I
     yield from judge.seals(record, reader, evidence.arms, lambda _: allow_missing)
 
 
-def _history(client: Client, name: str) -> History:
-    for history in client.get("/v1/histories", type=list[History]):
-        if history.name == name:
-            return history
+def _record(client: Client, name: str) -> ExperimentRecord:
+    for record in client.get("/v1/histories", type=list[ExperimentRecord]):
+        if record.name == name:
+            return record
     raise InputError(f"There is no experiment named {name!r}. Create it first.")
 
 

@@ -12,7 +12,7 @@ from switchback.deploy.remote import fetch, not_ready
 from switchback.errors import UnavailableError
 from switchback.metadata.etcd import EtcdMeta
 from switchback.segments.replicated.https import ROOT
-from switchback.server.fleet_time import Reading
+from switchback.server.fleet_time.keeper import Reading
 from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
 from switchback.server.placement.heartbeat_loop import ASSIGNED
 from verification.harness import servers

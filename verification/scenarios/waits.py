@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
-from switchback.fleet.witness import Diary
+from switchback.fleet.recorder import Diary
 from switchback.timing import BATCH_INTERVAL_US
 from verification.scenarios.findings import BUSIEST, Finding, seconds
 

@@ -57,15 +57,15 @@ async def problems(install: Install, stored: Stored, random: Random) -> list[str
             Expiry(),
             *(Expiry(0, frozenset(packs - {pack}), {lane_of(pack).keep_s: 1}) for pack in gone),
         ):
-            history = random.choice(list(stored.final.values()))
-            digests = {s.plan.block: s.digest() for s in log.seals if s.plan.experiment == history.name}
-            last = random.randrange(history.blocks)
+            record = random.choice(list(stored.final.values()))
+            digests = {s.plan.block: s.digest() for s in log.seals if s.plan.experiment == record.name}
+            last = random.randrange(record.blocks)
             digests = {block: digest for block, digest in digests.items() if block <= last}
-            scan = _scan(Scan("audit", history, cluster, Head(), 0, digests, {}, expiry), heads)
+            scan = _scan(Scan("audit", record, cluster, Head(), 0, digests, {}, expiry), heads)
             async for event in audit(_Disks(install, expiry), scan):
                 if isinstance(event, Audited):
                     install.evidence.counts["audit.expired" if event.expired else "audit.whole"] += 1
-                    found += [f"{cluster} {history.name} {p.block}: {p.problem}" for p in event.problems]
+                    found += [f"{cluster} {record.name} {p.block}: {p.problem}" for p in event.problems]
     return found
 
 

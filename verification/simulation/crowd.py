@@ -10,6 +10,7 @@ import contextlib
 import logging
 from collections.abc import Callable, Iterator
 from functools import wraps
+from random import Random
 from typing import Any, NamedTuple
 
 import click
@@ -19,7 +20,7 @@ from switchback.ledger.ledger import Ledger
 from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
 from verification.simulation import checkers
 from verification.simulation.clocks import true_us
-from verification.simulation.loop import running_process, simulate
+from verification.simulation.loop import Process, running_process, simulate
 from verification.simulation.network import EVERYONE, Costs
 from verification.simulation.rawlog import Stored
 from verification.simulation.servers import Server
@@ -34,7 +35,8 @@ COMMIT_S = 0.019
 SLOWDOWNS = {"slow": 5, "swamped": 20}
 """Everything costs this many times as much, for half a minute. At twenty, it is well past the servers'
 cores."""
-FAULTS = ("none", "power_loss", "isolation", "all_lose_power", *SLOWDOWNS)
+_LONGEST_TURN_S = 1.5
+FAULTS = ("none", "power_loss", "isolation", "all_lose_power", *SLOWDOWNS, "starved")
 _RAMP_S, _WATCHED_S = 30, 60
 
 
@@ -104,6 +106,9 @@ async def _strike(world: World, fault: str) -> set[str]:
         world.network.costs = COSTS
     if fault in ("none", *SLOWDOWNS) or busiest is None:
         return set()
+    if fault == "starved":
+        await starve(busiest.server.process, world.random, 35)
+        return set()
     struck = list(machines.values()) if fault == "all_lose_power" else [busiest]
     for machine in struck:
         if fault != "isolation":
@@ -116,6 +121,18 @@ async def _strike(world: World, fault: str) -> set[str]:
     else:
         world.network.cut((busiest.name,), EVERYONE)
     return {machine.name for machine in struck}
+
+
+async def starve(process: Process, random: Random, for_s: float) -> None:
+    """Other work takes each turn of its loop, and the turns grow for 4 s."""
+
+    async def hog() -> None:
+        began_us = true_us()
+        while (lasted_s := (true_us() - began_us) / SECOND_US) < for_s:
+            process.spend(random.uniform(0.1, _LONGEST_TURN_S * min(1, 0.2 + lasted_s / 5)))
+            await asyncio.sleep(0.001)
+
+    await process.spawn(hog())
 
 
 async def _worst_wait_s(world: World) -> float:

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from switchback.api.blocks import Marked
-from switchback.clock import SECOND_US, Fix, Interval
+from switchback.clock import SECOND_US, Interval, TimeBounds
 from switchback.ledger.seal import Seal
 from switchback.node.stream import Stats
 from switchback.schedule.changes import Change
@@ -97,8 +97,8 @@ class Client:
             return False
         return sum(max(ends_us) < fix_us < at_us for fix_us in self.fixes_us) >= 2
 
-    def see_fix(self, fix: Fix) -> None:
-        self.widths_us.append((true_us(), fix.then.high_us - fix.then.low_us))
+    def see_time_bounds(self, time_bounds: TimeBounds) -> None:
+        self.widths_us.append((true_us(), time_bounds.then.high_us - time_bounds.then.low_us))
         self.clock_error_us = max(self.clock_error_us or 0, self.widths_us[-1][1])
 
     def widest_us(self, from_us: int, to_us: int) -> int:

@@ -6,8 +6,8 @@ from functools import partial
 from typing import NamedTuple
 
 from switchback.errors import UnavailableError
-from switchback.metadata.store import Entry, Outcome
-from switchback.metadata.transaction import Transaction, checked, covers
+from switchback.metadata.store import Entry, Expected, Outcome
+from switchback.metadata.transaction import Transaction, checked, covers, is_as_expected
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import Process
 from verification.simulation.network import Network, settle
@@ -34,10 +34,7 @@ class Metadata:
 
     def apply(self, it: Transaction) -> Outcome:
         entries = self.entries
-        succeeded = all(
-            (entries[key].revision if key in entries else 0) == revision
-            for key, revision in it.expect.items()
-        )
+        succeeded = all(is_as_expected(entries.get(key), wanted) for key, wanted in it.expect.items())
         if succeeded and (it.put or entries.keys() & it.delete):
             self.revision += 1
             for key, value in it.put.items():
@@ -72,7 +69,7 @@ class MetaClient:
     async def transact(
         self,
         *,
-        expect: Mapping[str, int] | None = None,
+        expect: Expected | None = None,
         put: Mapping[str, bytes] | None = None,
         delete: Sequence[str] = (),
         read: Sequence[str] = (),

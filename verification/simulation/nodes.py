@@ -6,7 +6,7 @@ import errno
 from random import Random
 from typing import Any
 
-from switchback.clock import SECOND_US, Fix
+from switchback.clock import SECOND_US, TimeBounds
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.dialer import Call
 from switchback.node.request import Request, RequestSource
@@ -32,7 +32,7 @@ NODE_DRIFT_PPM = 200
 """With a server's drift and the keeper's steering, this is just within `clock.DRIFT_PPM`."""
 
 
-class Witness:
+class Recorder:
     """A connection that records what passes. It can also repeat old batches and grants."""
 
     def __init__(self, socket: Socket, node: "Node") -> None:
@@ -118,9 +118,9 @@ class _Spool(Spool):
         self.evidence.sent.append(batch.data)  # A copy of the spool may send it, with no witness.
         return batch
 
-    def see_fix(self, fix: Fix) -> None:
+    def see_time_bounds(self, time_bounds: TimeBounds) -> None:
         stated_us = self.progress.watermark_us
-        super().see_fix(fix)
+        super().see_time_bounds(time_bounds)
         if self.progress.watermark_us != stated_us:
             self.client.lowered_watermarks_us[self.progress.next_seq] = self.progress.watermark_us or 0
 
@@ -164,18 +164,18 @@ def _copy_of(folder: MemoryFolder) -> FailingFolder:
 class _Stream(Stream):
     client: Client
 
-    def on_fix(self, fix: Fix) -> None:
+    def on_time_bounds(self, time_bounds: TimeBounds) -> None:
         self.client.fixes_us.append(true_us())
-        self.client.see_fix(fix)
-        super().on_fix(fix)
+        self.client.see_time_bounds(time_bounds)
+        super().on_time_bounds(time_bounds)
 
 
 class _Orphan(Orphan):
     client: Client
 
-    def on_fix(self, fix: Fix) -> None:
-        self.client.see_fix(fix)
-        super().on_fix(fix)
+    def on_time_bounds(self, time_bounds: TimeBounds) -> None:
+        self.client.see_time_bounds(time_bounds)
+        super().on_time_bounds(time_bounds)
 
 
 class Node:
@@ -251,9 +251,9 @@ class Node:
         spool.progress.page, spool.progress.read_bytes = page
         link.born_us, link.acked_seq = other.stream.link.born_us, other.stream.link.acked_seq
         link.grant, link.introduced = other.stream.link.grant, True
-        if fix := other.stream.link.fix:
-            link.fix_keeper.fix = fix
-            spool.see_fix(fix)
+        if time_bounds := other.stream.link.time_bounds:
+            link.time_bounds_keeper.time_bounds = time_bounds
+            spool.see_time_bounds(time_bounds)
         self.stream._learn(other.stream.grant_state._replace(applied=None))
         uncut = Table()
         for each in other.stream.recorder._pages():
@@ -306,8 +306,8 @@ class Node:
     def _link_config(self) -> LinkConfig:
         process = self.process
 
-        async def connect(address: str, call: Call) -> Witness:
-            return Witness(await self.install.network.connect(process, address), self)
+        async def connect(address: str, call: Call) -> Recorder:
+            return Recorder(await self.install.network.connect(process, address), self)
 
         random = Random(self.random.getrandbits(64))
         cluster, name = self.client.cluster, self.client.name
@@ -418,7 +418,7 @@ class Node:
         """Its last connection happens again, as if a proxy had kept a copy."""
         frames = b"".join(map(encode_frame, self.conversation))
         if owner := self.install.owner(self.install.shard_of(self.client)):
-            witness = Witness(await self.install.network.connect(Process(self.place), owner.address), self)
+            witness = Recorder(await self.install.network.connect(Process(self.place), owner.address), self)
             witness.hears_grants = False
             self.client.replays += 1
             try:

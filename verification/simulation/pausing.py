@@ -19,7 +19,7 @@ async def keep_pausing(world: World, clusters: list[str], end_us: int) -> None:
     random = world.random
     while true_us() + (wait_s := random.expovariate(1 / 1.5)) * SECOND_US < end_us:
         await asyncio.sleep(wait_s)
-        if not (names := [each.name for each in world.histories()]):
+        if not (names := [each.name for each in world.records()]):
             continue
         name, where = random.choice(names), random.choice([(), (), ("cache-*",), (random.choice(clusters),)])
         if pause := await world.users.pause(name, where, random.choice([None, None, 2 * SECOND_US])):
@@ -40,11 +40,11 @@ async def unconfirmed(world: World, name: str, pause: Pause) -> list[str] | None
     servers = [each.server for each in world.install.machines.values() if each.server.process.running]
     reports = [report for server in servers for report in await _reports(server)]
     for catalog in (each.core.catalog for each in servers):
-        history = catalog.histories.get(name)
-        known = (*history.pauses, *catalog.unstored_pauses(name)) if history else ()
-        if history and (its := next((each for each in known if each.id == pause.id), None)):
+        record = catalog.records.get(name)
+        known = (*record.pauses, *catalog.unstored_pauses(name)) if record else ()
+        if record and (its := next((each for each in known if each.id == pause.id), None)):
             with contextlib.suppress(UnavailableError):
-                return [each.name for each in exposures_of(catalog, history, reports, its)]
+                return [each.name for each in exposures_of(catalog, record, reports, its)]
     return None
 
 

@@ -13,7 +13,7 @@ import zstandard
 from switchback.ledger.records import Deliver, Dropped, Join, Open, PartClosed, Record, Sealed, Step
 from switchback.ledger.seal import LateNote, Seal
 from switchback.log.chain import Head, Reports, Segment
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.store import Ref
 from switchback.wire.batch import Batch
 from switchback.wire.stamp import Stamp
@@ -107,18 +107,20 @@ class Stored:
         self.copies_needed = install.copies_needed
         self._disks = [machine.disk for machine in install.machines.values()] + install.evidence.deleted
         self._sent = {identity(data): data for data in install.evidence.sent}
-        self.histories: dict[str, list[tuple[int, History]]] = {}
+        self.records: dict[str, list[tuple[int, ExperimentRecord]]] = {}
         """Every value that each experiment's key has had, and from when."""
         heads: dict[str, dict[str, list[Written]]] = {}
         for order, (at_us, key, value) in enumerate(install.metadata.writes):
             kind, _, name = key.partition("/")
             if kind == "experiments":
-                self.histories.setdefault(name, []).append((at_us, msgspec.json.decode(value, type=History)))
+                self.records.setdefault(name, []).append(
+                    (at_us, msgspec.json.decode(value, type=ExperimentRecord))
+                )
             elif kind == "shards":
                 cluster, _, start = name.partition("/")
                 written = Written(order, at_us, msgspec.msgpack.decode(value, type=Head))
                 heads.setdefault(cluster, {}).setdefault(start, []).append(written)
-        self.final = {name: values[-1][1] for name, values in self.histories.items()}
+        self.final = {name: values[-1][1] for name, values in self.records.items()}
         self.logs = {cluster: self._read_log(values) for cluster, values in heads.items()}
 
     def _read(self, ref: Ref, log: Log) -> bytes | None:

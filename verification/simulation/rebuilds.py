@@ -11,7 +11,7 @@ from typing import Any
 
 from switchback.backup.all_packs import OnDisks
 from switchback.backup.log_ends import refs_in
-from switchback.backup.opening import OWNER
+from switchback.backup.open_install import OWNER
 from switchback.backup.rebuild import from_packs
 from switchback.clock import SECOND_US
 from switchback.errors import InputError

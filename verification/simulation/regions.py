@@ -99,7 +99,7 @@ def _distances(world: World) -> Callable[[str, str], float]:
 async def _join(world: World, region: str) -> Node:
     link = (node := world.node(_CLUSTERS[region])).stream.link
     await world.until(
-        f"a joiner in {region} is confirmed", lambda: link.grant and link.fix, JOINS_WITHIN_S, 0.01
+        f"a joiner in {region} is confirmed", lambda: link.grant and link.time_bounds, JOINS_WITHIN_S, 0.01
     )
     return node
 

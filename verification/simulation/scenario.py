@@ -119,8 +119,8 @@ async def _run(
     stored = Stored(world.install)
     failures.update(checkers.broken_promises(evidence, stored))
     _count(evidence, stored)
-    history = evidence.trace if not trace else [note for note in evidence.trace if note[1][0] != " "]
-    fingerprint = blake3(msgspec.msgpack.encode([history, world.install.metadata.writes])).hexdigest(8)
+    record = evidence.trace if not trace else [note for note in evidence.trace if note[1][0] != " "]
+    fingerprint = blake3(msgspec.msgpack.encode([record, world.install.metadata.writes])).hexdigest(8)
     return Result(seed, failures, evidence.counts, fingerprint, story(evidence, stored) if trace else [])
 
 
@@ -255,7 +255,7 @@ async def _operate(
         )
 
     await asyncio.sleep(wait_s)
-    while true_us() < end_us and name not in (known := {h.name: h for h in world.histories()}):
+    while true_us() < end_us and name not in (known := {h.name: h for h in world.records()}):
         await world.users.write("create", draw(true_us() + random.randint(550_000, 2 * SECOND_US)))
         await asyncio.sleep(0.3)
     while true_us() + (wait_s := random.expovariate(1 / 4)) * SECOND_US < end_us:

@@ -23,7 +23,7 @@ from switchback.segments.replicated.remote import RemoteSegments
 from switchback.segments.replicated.transport import Replica
 from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind, SegmentStore
 from switchback.server.core import OwnerCore, ServerCore
-from switchback.server.fleet_time import Reading
+from switchback.server.fleet_time.keeper import Reading
 from switchback.server.ingest.feeds import Line
 from switchback.server.ingest.owned_shard import OwnedShard, Stage
 from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment

@@ -83,7 +83,7 @@ class Users:
             )
             if (stop := halts.ask_pause(replace(asked, pause=(name, new)))) in halts.uncommitted:
                 await halts.commit(stop)
-            return next((each for each in server.core.catalog.history(name).pauses if each.id == id), None)
+            return next((each for each in server.core.catalog.record_of(name).pauses if each.id == id), None)
 
         self._evidence.note(f"{id} of {name} on {clusters}: asked")
         with contextlib.suppress(InputError, UnavailableError):

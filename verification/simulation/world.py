@@ -9,7 +9,7 @@ import msgspec
 
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from verification.simulation.clocks import true_us
 from verification.simulation.evidence import Evidence
 from verification.simulation.network import Network
@@ -56,9 +56,9 @@ class World:
         )
         return msgspec.structs.replace(usual, **fields)
 
-    def histories(self) -> list[History]:
+    def records(self) -> list[ExperimentRecord]:
         entries = self.install.metadata.read("experiments/").values()
-        return [msgspec.json.decode(entry.value, type=History) for entry in entries]
+        return [msgspec.json.decode(entry.value, type=ExperimentRecord) for entry in entries]
 
     async def until(
         self, what: str, done: Callable[[], object], within_s: float, step_s: float = 0.5
@@ -78,17 +78,17 @@ class World:
         """Blocks that no reader has seen."""
         seen = {(seal.plan.experiment, seal.cluster, seal.plan.block) for _, seal in self.evidence.seen}
         return [
-            (history.name, cluster, block)
-            for history in self.histories()
-            for version, blocks in history.spans()
+            (record.name, cluster, block)
+            for record in self.records()
+            for version, blocks in record.spans()
             for cluster in version.experiment.weights
             for block in blocks
-            if (history.name, cluster, block) not in seen
+            if (record.name, cluster, block) not in seen
         ]
 
     async def all_seal(self) -> None:
         """Only an operator can end the wait for a stream whose spool is gone, short of `missing_after`."""
-        deadline_us = max([true_us(), *(h.end_us for h in self.histories())]) + SEALS_WITHIN_S * SECOND_US
+        deadline_us = max([true_us(), *(h.end_us for h in self.records())]) + SEALS_WITHIN_S * SECOND_US
         while unsealed := self.unsealed():
             if true_us() > deadline_us:
                 raise StuckError(f"{len(unsealed)} blocks did not seal, first {unsealed[0]}")

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from switchback.agent.targets.observer import Observations
-from switchback.clock import Fix, SystemClock
+from switchback.clock import SystemClock, TimeBounds
 from switchback.config import ClientConfig, token_reader
 from switchback.errors import InputError
 from switchback.node.grant_holder import GrantHolder
@@ -23,7 +23,7 @@ from switchback.node.spool.records import Origin, SpooledBatch
 from switchback.node.spool.spool import Spool
 from switchback.spans import Span
 from switchback.timing import RECORD_WINDOW_US
-from switchback.wire.batch import Rows
+from switchback.wire.batch import Death, Rows
 from switchback.wire.messages import Grant, Role
 from switchback.wire.node_report import NodeReport
 from switchback.wire.vouch import CacheQuestion, CacheReport, CacheState, CallId
@@ -46,6 +46,7 @@ class CallRows(NamedTuple):
 class AgentStream(GrantHolder):
     def __init__(self, link_config: LinkConfig, spool: Spool) -> None:
         super().__init__(link_config, spool)
+        self.name = spool.origin.node
         self.news = asyncio.Event()
         """Set when a grant or the first fix arrives, and when a new pending restore is committed."""
         self.cut_wanted = asyncio.Event()
@@ -63,6 +64,20 @@ class AgentStream(GrantHolder):
     @property
     def has_room(self) -> bool:
         return self.spool.backlog.room_bytes >= ROOM_NEEDED_BYTES
+
+    @property
+    def grant(self) -> Grant | None:
+        """The latest, as it was sent."""
+        return self.link.grant
+
+    def renew(self) -> None:
+        self.link.renew()
+
+    def want_cut(self) -> None:
+        self.cut_wanted.set()
+
+    def note_deaths(self, *deaths: Death) -> None:
+        self.spool.note_deaths(*deaths)
 
     def is_stored_before(self, seq: int) -> bool:
         return self._committed_seq >= seq
@@ -133,10 +148,10 @@ class AgentStream(GrantHolder):
         self.link.receipts = CacheReport(state=state, node=NodeReport(halts=halts)) if halts else None
         self.link.poke(hurry=self._committed_seq <= self._pending_seq or bool(self.question))
 
-    def on_fix(self, fix: Fix) -> None:
-        if self.grant_state.fix is None:
+    def on_time_bounds(self, time_bounds: TimeBounds) -> None:
+        if self.grant_state.time_bounds is None:
             self.news.set()
-        super().on_fix(fix)
+        super().on_time_bounds(time_bounds)
 
     def on_grant(self, grant: Grant) -> None:
         if not self.grant_state.granted_us:

@@ -14,22 +14,23 @@ from switchback.analysis.report import Breakdown
 from switchback.analysis.results import kept_blocks, read_run
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import OTHER_VALUES, label_key
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 
 
-def breakdowns(panel: Panel, history: History, aside: Collection[int] = ()) -> list[Breakdown]:
+def breakdowns(panel: Panel, record: ExperimentRecord, aside: Collection[int] = ()) -> list[Breakdown]:
     """Over the run that the results use. `aside` are the pairs that their verdict leaves out."""
-    if not any(version.experiment.labels for version in history.versions):
+    if not any(version.experiment.labels for version in record.versions):
         return []
-    table = read_run(panel, history, aside)[0]
+    table = read_run(panel, record, aside)[0]
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
-    labels = history.version_at(blocks.stop - 1).experiment.labels
+    labels = record.version_at(blocks.stop - 1).experiment.labels
     kept, found = kept_blocks(blocks, aside), []
     for label, values in labels.items():
-        used = kept & kept_blocks(blocks, table.suspended_pairs) & _listed(history, blocks, label, values)
+        used = kept & kept_blocks(blocks, table.suspended_pairs) & _listed(record, blocks, label, values)
+        used &= table.schedule.free
         by_value: ByValue = {
             value or None: {
-                name: _series(panel, history, table, name, label, value, used) for name in table.series
+                name: _series(panel, record, table, name, label, value, used) for name in table.series
             }
             for value in (*values, OTHER_VALUES)
         }
@@ -37,17 +38,17 @@ def breakdowns(panel: Panel, history: History, aside: Collection[int] = ()) -> l
     return [replace(each, pairs_set_aside=int((~kept).sum()) // 2) for each in found]
 
 
-def _listed(history: History, blocks: range, label: str, values: tuple[str, ...]) -> Flags:
+def _listed(record: ExperimentRecord, blocks: range, label: str, values: tuple[str, ...]) -> Flags:
     """The blocks that were divided into just these values, so that shares and the rest mean one thing."""
     listed = np.zeros(len(blocks), bool)
-    for version, span in history.spans(blocks.start, blocks.stop):
+    for version, span in record.spans(blocks.start, blocks.stop):
         same = set(version.experiment.labels.get(label, ())) == set(values)
         listed[span.start - blocks.start : span.stop - blocks.start] = same
     return listed
 
 
 def _series(
-    panel: Panel, history: History, table: Table, name: str, label: str, value: str, used: Flags
+    panel: Panel, record: ExperimentRecord, table: Table, name: str, label: str, value: str, used: Flags
 ) -> Series:
     blocks = range(table.first_block, table.first_block + len(used))
 

@@ -13,6 +13,7 @@ HALT = "Halt it, and do not ship."
 DO_NOT_SHIP = "Do not ship."
 FIX_RECORDING = "Fix the recording."
 ALL_LEFT_OUT = "Every sealed pair was suspended or set aside."
+ALL_QUIET = "Every sealed pair was in a quiet time."
 """A headline may start with one of these. The first two hold only until the experiment's time is up."""
 SHIP = "Ship it"
 """Only a headline that starts so allows a launch. `better` alone may be about the holds so far."""
@@ -102,10 +103,27 @@ class Check(msgspec.Struct, frozen=True):
     """What it measured would turn a loss into none. No other doubt keeps a large loss from halting."""
 
 
+class Worth(msgspec.Struct, frozen=True, kw_only=True):
+    """What the effect saves in 30 days of this run's traffic, with its interval. A cost is negative."""
+
+    currency: str
+    rate: float
+    """The saving for an effect of 1."""
+    saving: float | None = None
+    low: float | None = None
+    high: float | None = None
+
+    def of(self, interval: Interval) -> "Worth":
+        saving, low, high = (each and each * self.rate for each in msgspec.structs.astuple(interval))
+        low, high = (high, low) if self.rate < 0 else (low, high)
+        return msgspec.structs.replace(self, saving=saving, low=low, high=high)
+
+
 class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     metric: str
     statistic: str
     """mean, ratio, or a quantile such as p99."""
+    quantile: float | None = None
     primary: bool = False
     better: Literal["lower", "higher"]
     unit: str = ""
@@ -148,8 +166,13 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     lasting: Interval = Interval()
     """If its `low` is above zero, or its `high` below, the holds show that a clear effect lasts. The primary
     metric then has its verdict, though its interval may include zero."""
+    lasting_error: float | None = None
+    """After an opening: the standard error of the answer that must show that."""
     clusters: tuple[ClusterResult, ...] = ()
     slices: tuple[SliceResult, ...] = ()
+    reports: bool = False
+    """It has `role = "report"`. Its verdict is `undecided`, unless its own checks make it `withheld`."""
+    worth: Worth | None = None
 
     @property
     def name(self) -> str:
@@ -161,11 +184,14 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
         return Interval(self.effect, self.low, self.high)
 
     def showing(self, interval: Interval) -> "MetricResult":
-        """With this as its interval. `relative` follows, if there is one."""
+        """With this as its interval. `relative` and `worth` follow."""
         ends, relative = msgspec.structs.astuple(interval), self.relative
         if self.control and self.control_error:
             relative = self.control_error.relative(self.control, interval, self.short_blocks)
-        return msgspec.structs.replace(self, effect=ends[0], low=ends[1], high=ends[2], relative=relative)
+        worth = self.worth and self.worth.of(interval)
+        return msgspec.structs.replace(
+            self, effect=ends[0], low=ends[1], high=ends[2], relative=relative, worth=worth
+        )
 
 
 class Conclusion(msgspec.Struct, frozen=True):
@@ -209,10 +235,39 @@ class BothAnswers(msgspec.Struct, frozen=True):
     without: Answer
 
 
+class DirectEffect(msgspec.Struct, frozen=True, kw_only=True):
+    """On the primary statistic, within a cluster and within a block. It is not what a launch would do."""
+
+    effect: float | None
+    low: float | None
+    high: float | None
+    control: float
+    relative: Interval
+    """As a share of control. Empty unless control is clear of zero."""
+    pairs: int
+    complete: bool
+    """The pairs that measure it have all been sealed, so it will not change."""
+
+
+class StillTesting(msgspec.Struct, frozen=True):
+    """What stands between the direct effect and any advice to ship."""
+
+    tests: tuple[str, ...]
+    """`launch`: whether something shared or slow takes the effect back. `slow_harm`, such as a leak.
+    `rare_harm`, such as a stall."""
+    left_us: int
+    """From the last sealed pair."""
+    until_day: int
+    """Of the experiment, whose first 24 hours are day 1. A small effect may need longer."""
+
+
 class Results(msgspec.Struct, frozen=True, kw_only=True):
     """The top-level numbers are those of the primary metric. The verdict allows for the guardrails too."""
 
     experiment: str = ""
+    description: str = ""
+    owner: str = ""
+    link: str = ""
     primary: str
     effect: float | None = None
     low: float | None = None
@@ -239,6 +294,8 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     """How many of `pairs` the numbers leave out because treatment was suspended in them."""
     lost_pairs: tuple[int, ...] = ()
     """Those that the numbers leave out because the servers lost blocks in them. None of them is set aside."""
+    quiet_blocks: tuple[tuple[int, int], ...] = ()
+    """The first block and the end of each quiet time, sealed or not. No number uses them."""
     planned_pairs: int | None = None
     needed_pairs: int | None = None
     """When undecided: how many more would give an 80% chance of a verdict, if the estimate is right."""
@@ -248,14 +305,20 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     longest_hold_left_us: int | None = None
     """From the last sealed pair until the longest hold on treatment ends, and slow harm has been tested.
     None once it has, or with `settles_within`. Until then no verdict means that it may ship."""
+    direct: DirectEffect | None = None
+    still_testing: StillTesting | None = None
     metrics: tuple[MetricResult, ...] = ()
     """The primary metric, then the guardrails."""
+    reported: tuple[MetricResult, ...] = ()
+    """The metrics that only report. No verdict rests on them."""
     seals: SealsUsed | None = None
     late: LateCounts = LateCounts()
     set_aside: BothAnswers | None = None
     winner: str | None = None
     """The candidate that the screen chose. All the rest is about it, as the treatment."""
     ranking: Ranking | None = None
+    age_us: int | None = None
+    """Set if these are earlier results, which stand in while newer ones are worked out."""
 
     @property
     def only_so_far(self) -> bool:

@@ -1,13 +1,14 @@
 """Which of an experiment's seals are analysed, and as which look.
 
 The run is the unbroken pairs that are sealed in every cluster and ended before any halt. An edit of the arms,
-the washout, the coin or the primary metric asks a new question, so the run starts again there: the old blocks
-measured something else, or have already been looked at.
+the washout, the coin, the groups' names or the primary metric asks a new question, so the run starts again
+there: the old blocks measured something else, or have already been looked at.
 
 A run has one planned end, which spends most of the error. It is the end that was set before any numbers could
 be seen. Someone who moves it afterwards may be reacting to them, so every other end is an interim look.
 
 A pair that is set aside keeps its arms, on which the blocks after it depend, and is read as an idle one.
+A quiet pair is read as empty too, and has no arm: no toss put it on control, so it is no sample of control.
 """
 
 from collections.abc import Callable, Collection, Iterator, Sequence
@@ -36,6 +37,7 @@ from switchback.analysis.inputs.table import (
     Series,
     Stage,
     Table,
+    counted_from,
     next_block,
     ratio,
 )
@@ -54,6 +56,7 @@ from switchback.analysis.verdicts.halting_verdict import check_stored_halt
 from switchback.analysis.verdicts.lost import Reading, lost_in_pairs, readings, weigh_losses
 from switchback.analysis.verdicts.mixed_units import check_units
 from switchback.analysis.verdicts.paused import check_pauses
+from switchback.analysis.verdicts.reported import reported_rows, with_worth
 from switchback.analysis.verdicts.set_aside import weigh_set_asides
 from switchback.analysis.verdicts.suspended import suspended_pairs, weigh_suspensions
 from switchback.analysis.verdicts.suspicion import (
@@ -69,15 +72,15 @@ from switchback.analysis.verdicts.vanished import check_vanished
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
-from switchback.schedule.versions import History, Version
+from switchback.schedule.versions import ExperimentRecord, Tested, Version
 from switchback.spans import minus
 from switchback.wire.stamp import Arm
 
 
 def results(
     panel: Panel,
-    history: History,
-    others: Sequence[History] = (),
+    record: ExperimentRecord,
+    others: Sequence[ExperimentRecord] = (),
     hidden: Collection[str] = (),
     *,
     settles_within_us: int | None = None,
@@ -86,41 +89,44 @@ def results(
 
     With `settles_within_us`, the run is judged as if its file had said that.
     """
-    history = without_the_dropped(history)
+    record = without_the_dropped(record.tested)
     judge = partial(_judged, others, hidden, settles_within_us)
-    case = weigh_set_asides(history, partial(weigh_losses, panel, history, judge))
-    case = case.with_numbers(winner=history.experiment.winner).checked(
-        earlier_looks=check_earlier_looks(case, _before_edits(panel, history, others, settles_within_us)),
-        settings=check_settings(case, history),
-        pauses=check_pauses(case.numbers, history),
-        screen=check_screen(history, case.numbers.running),
+    case = weigh_set_asides(record, partial(weigh_losses, panel, record, judge))
+    about = {
+        field: getattr(record.experiment, field) for field in ("description", "owner", "link", "quiet_blocks")
+    }
+    case = case.with_numbers(winner=record.experiment.winner, **about).checked(
+        earlier_looks=check_earlier_looks(case, _before_edits(panel, record, others, settles_within_us)),
+        settings=check_settings(case, record),
+        pauses=check_pauses(case.numbers, record),
+        screen=check_screen(record, case.numbers.running),
     )
     # These two say what the others came to.
     return decide(
-        case.checked(stored_halt=check_stored_halt(case, history), open_harm=check_open_harm(case, history))
+        case.checked(stored_halt=check_stored_halt(case, record), open_harm=check_open_harm(case, record))
     )
 
 
 def _judged(
-    others: Sequence[History], hidden: Collection[str], declared_us: int | None, reading: Reading
+    others: Sequence[ExperimentRecord], hidden: Collection[str], declared_us: int | None, reading: Reading
 ) -> tuple[Case, Table]:
-    panel, history, aside = reading
-    table, seals, notes = read_run(panel, history, aside, others=others)
+    panel, record, aside = reading
+    table, seals, notes = read_run(panel, record, aside, others=others)
     table = replace(
         table, neighbours=tuple(each._replace(hidden=each.name in hidden) for each in table.neighbours)
     )
     if declared_us is not None:
         table = replace(table, settles_within_us=declared_us)
         notes.append("`settles_within` was given for this look alone, after the numbers could be seen.")
-    seen = _seen_versions(history, table.first_block, table.first_block + 2 * table.pairs)
+    seen = _seen_versions(record, table.first_block, table.first_block + 2 * table.pairs)
 
-    case = _with_suspensions(panel, history, table, aside)
-    edits = check_edits(case, seen, partial(_verdict_under, panel, history, table, aside, declared_us))
-    weights = history.version_at(seals.last_block if seals else 0).experiment.weights
-    case = _with_checks_of_seals(case, panel, history, table)
+    case = _with_suspensions(panel, record, table, aside)
+    edits = check_edits(case, seen, partial(_verdict_under, panel, record, table, aside, declared_us))
+    weights = record.version_at(seals.last_block if seals else 0).experiment.weights
+    case = _with_checks_of_seals(case, panel, record, table)
     case = case.checked(edits=edits, unreported=check_unreported(case.numbers, table, weights))
-    case = case.checked(harm_watch=check_harm_watch(case, history))
-    case = case.checked(suspicion=check_suspicion(case, history))
+    case = case.checked(harm_watch=check_harm_watch(case, record))
+    case = case.checked(suspicion=check_suspicion(case, record))
     assert table.late is not None
     late = LateCounts(*(int(table.late[table.schedule.arms == arm].sum()) for arm in Arm))
     if late.control or late.treatment:
@@ -129,28 +135,49 @@ def _judged(
             f"{late.treatment:,} in treatment blocks and {late.control:,} in control. They are in no "
             "estimate, and the checks count them as lost."
         )
-    return case.with_numbers(experiment=history.name, seals=seals, notes=tuple(notes), late=late), table
+    case = _with_reports(case, panel, record, table, aside)
+    return case.with_numbers(experiment=record.name, seals=seals, notes=tuple(notes), late=late), table
 
 
-def _with_checks_of_seals(case: Case, panel: Panel, history: History, table: Table) -> Case:
+def _with_reports(
+    case: Case, panel: Panel, record: ExperimentRecord, table: Table, aside: Collection[int]
+) -> Case:
+    """A price comes from the latest file, since it changes no verdict."""
+    current = record.version_at(table.first_block + 2 * table.pairs - 1).experiment
+    alone = msgspec.structs.replace(current, metrics=current.reported, reported={})
+    series = (
+        as_made(_series(panel, record, alone, table, aside), table, panel, current) if alone.metrics else {}
+    )
+    metrics, reported = (
+        tuple(with_worth(row, (table.series | series)[row.metric], table, record.experiment) for row in rows)
+        for rows in (case.numbers.metrics, reported_rows(table, series))
+    )
+    return case.with_numbers(metrics=metrics, reported=reported)
+
+
+def _with_checks_of_seals(case: Case, panel: Panel, record: ExperimentRecord, table: Table) -> Case:
     return case.checked(
-        applied=check_applied(panel, table, history.version_at(table.first_block).experiment),
+        applied=check_applied(panel, table, record.version_at(table.first_block).experiment),
         units=check_units(panel, table),
         vanished=check_vanished(panel, table),
     )
 
 
 def _with_suspensions(
-    panel: Panel, history: History, table: Table, aside: Collection[int], earlier: Experiment | None = None
+    panel: Panel,
+    record: ExperimentRecord,
+    table: Table,
+    aside: Collection[int],
+    earlier: Experiment | None = None,
 ) -> Case:
     """With `earlier`, the table has the metrics as that defined them."""
 
     def again(more: Collection[int] = (), as_scheduled: bool = False) -> Case:
         end = table.first_block + 2 * table.pairs
-        other = read_run(panel, history, {*aside, *more}, end, as_scheduled)[0]
-        made = _as_defined(panel, history, earlier, other, {*aside, *more}) if earlier else other.series
+        other = read_run(panel, record, {*aside, *more}, end, as_scheduled)[0]
+        made = _as_defined(panel, record, earlier, other, {*aside, *more}) if earlier else other.series
         series = {name: made[name] for name in table.series}
-        other = _while_recorded(other, history, earlier) if earlier else other
+        other = _while_recorded(other, record, earlier) if earlier else other
         other = replace(other, settles_within_us=table.settles_within_us, neighbours=table.neighbours)
         return case_of(replace(other, series=series))
 
@@ -159,33 +186,33 @@ def _with_suspensions(
 
 def _verdict_under(
     panel: Panel,
-    history: History,
+    record: ExperimentRecord,
     table: Table,
     aside: Collection[int],
     declared_us: int | None,
     experiment: Experiment,
 ) -> Verdict:
-    series = _as_defined(panel, history, experiment, table, aside)
+    series = _as_defined(panel, record, experiment, table, aside)
     settles_us = experiment.settles_within_us if declared_us is None else declared_us
     table = _as_recorded(replace(table, series=series, settles_within_us=settles_us))
-    table = _while_recorded(table, history, experiment)
-    return _with_suspensions(panel, history, table, aside, experiment).verdict
+    table = _while_recorded(table, record, experiment)
+    return _with_suspensions(panel, record, table, aside, experiment).verdict
 
 
-def _while_recorded(table: Table, history: History, experiment: Experiment) -> Table:
+def _while_recorded(table: Table, record: ExperimentRecord, experiment: Experiment) -> Table:
     """A guardrail that an edit removed did not fall silent."""
     assert table.kept is not None
     kept, first = table.kept.copy(), table.first_block
-    for version, span in history.spans(first, first + len(kept)):
+    for version, span in record.spans(first, first + len(kept)):
         if not set(experiment.recorded_metrics) <= set(version.experiment.recorded_metrics):
             kept[span.start - first : span.stop - first] = False
     return replace(table, kept=kept)
 
 
 def _as_defined(
-    panel: Panel, history: History, experiment: Experiment, table: Table, aside: Collection[int]
+    panel: Panel, record: ExperimentRecord, experiment: Experiment, table: Table, aside: Collection[int]
 ) -> dict[str, Series]:
-    return as_made(_series(panel, history, experiment, table, aside), table, panel, experiment)
+    return as_made(_series(panel, record, experiment, table, aside), table, panel, experiment)
 
 
 def _as_recorded(table: Table) -> Table:
@@ -195,21 +222,21 @@ def _as_recorded(table: Table) -> Table:
 
 
 def _before_edits(
-    panel: Panel, history: History, others: Sequence[History], declared_us: int | None
+    panel: Panel, record: ExperimentRecord, others: Sequence[ExperimentRecord], declared_us: int | None
 ) -> Iterator[tuple[Version, Verdict]]:
     """The verdicts that stood when an edit was made that could flatter the run, each with that edit."""
-    grid, end = history.experiment, sealed_everywhere(history, panel.sealed_until)
-    start, arms = _restart(history, end), history.version_at(end - 1).experiment.settings_key
-    aside = set_aside_pairs(history)
-    for before, after in pairwise(_in_force(history)):
+    grid, end = record.experiment, sealed_everywhere(record, panel.sealed_until)
+    start, arms = _restart(record, end), record.version_at(end - 1).experiment.settings_key
+    aside = set_aside_pairs(record)
+    for before, after in pairwise(_in_force(record)):
         restarts = _question(before) != _question(after)
         if after.first_block >= end or not (restarts or could_flatter(before.experiment, after.experiment)):
             continue
-        then = History(
-            versions=history.versions[: before.number],
-            suspensions=history.suspensions,
-            pauses=history.pauses,
-            gaps=history.gaps,
+        then = ExperimentRecord(
+            versions=record.versions[: before.number],
+            suspensions=record.suspensions,
+            pauses=record.pauses,
+            gaps=record.gaps,
         )
         made = min(grid.block_at(after.created_us), after.first_block) // 2 * 2
         if made - _restart(then, made) < 2 * MIN_PAIRS:
@@ -228,60 +255,61 @@ def _before_edits(
 
 
 def _verdicts_until(
-    reading: Reading, others: Sequence[History], until: int, declared_us: int | None
+    reading: Reading, others: Sequence[ExperimentRecord], until: int, declared_us: int | None
 ) -> Iterator[Verdict]:
     """At that block: the run's own, and those under its earlier definitions."""
-    panel, history, aside = reading
-    table = read_run(panel, history, aside, until, others=others)[0]
+    panel, record, aside = reading
+    table = read_run(panel, record, aside, until, others=others)[0]
     if table.pairs < MIN_PAIRS:
         return
     table = table if declared_us is None else replace(table, settles_within_us=declared_us)
-    case = _with_suspensions(panel, history, _as_recorded(table), aside)
-    yield _with_checks_of_seals(case, panel, history, table).verdict
-    for experiment in earlier_definitions(_seen_versions(history, table.first_block, until)):
-        yield _verdict_under(panel, history, table, aside, declared_us, experiment)
+    case = _with_suspensions(panel, record, _as_recorded(table), aside)
+    yield _with_checks_of_seals(case, panel, record, table).verdict
+    for experiment in earlier_definitions(_seen_versions(record, table.first_block, until)):
+        yield _verdict_under(panel, record, table, aside, declared_us, experiment)
 
 
-def pilot(panel: Panel, history: History) -> Pilot:
-    table, seals, _ = read_run(panel, history, set_aside_pairs(history) | history.lost_pairs())
-    last = history.version_at(seals.last_block if seals else 0).experiment
+def pilot(panel: Panel, record: ExperimentRecord) -> Pilot:
+    table, seals, _ = read_run(panel, record, set_aside_pairs(record) | record.lost_pairs())
+    last = record.version_at(seals.last_block if seals else 0).experiment
     return from_table(table, last.block_us, last.edges_us)
 
 
 def read_run(
     panel: Panel,
-    history: History,
+    record: ExperimentRecord,
     aside: Collection[int] = (),
     until: int | None = None,
     as_scheduled: bool = False,
-    others: Sequence[History] = (),
+    others: Sequence[ExperimentRecord] = (),
 ) -> tuple[Table, SealsUsed | None, list[str]]:
     """The run as a table, the seals in it, and notes on what was left out.
 
     `aside` numbers pairs, and `until` a block. Pairs with suspended requests count only `as_scheduled`.
     A cluster has no arm in a pair that it lost, unless that pair is `aside`.
     """
-    last_block = _last_block(history)
-    end = sealed_everywhere(history, panel.sealed_until) if until is None else until
-    start = _restart(history, end)
+    record = record.tested
+    last_block = _last_block(record)
+    end = sealed_everywhere(record, panel.sealed_until) if until is None else until
+    start = _restart(record, end)
     blocks = range(start, end)
-    current = history.version_at(end - 1).experiment
-    planned_end = _last_blind(history.versions, start).experiment.blocks
+    current = record.version_at(end - 1).experiment
+    planned_end = _last_blind(record.versions, start).experiment.blocks
     stage: Stage = "planned_end" if end == planned_end else "other_end" if end == last_block else "running"
 
     clusters = tuple(
-        sorted({name for version, _ in history.spans(start, end) for name in version.experiment.weights})
+        sorted({name for version, _ in record.spans(start, end) for name in version.experiment.weights})
     )
     clusters = clusters or tuple(sorted(current.weights))
     tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)
-    schedule, late = _schedule(history, clusters, blocks), panel.late(clusters, blocks)
-    if history.gaps:
-        lost = within({cluster: lost_in_pairs(history, cluster) for cluster in clusters}, clusters, blocks)
+    schedule, late = _schedule(record, clusters, blocks), panel.late(clusters, blocks)
+    if record.gaps:
+        lost = within({cluster: lost_in_pairs(record, cluster) for cluster in clusters}, clusters, blocks)
         schedule.arms[lost & kept_blocks(blocks, aside)] = NO_ARM
     treated = (schedule.arms == Arm.TREATMENT) * kept_blocks(blocks, aside)
     suspended = suspended_pairs(tallies.suspended * treated, tallies.whole * treated, start)
     suspended = frozenset() if as_scheduled else suspended
-    kept = kept_blocks(blocks, {*aside, *suspended})
+    kept = kept_blocks(blocks, {*aside, *suspended}) & schedule.free
     requests, late_share = tallies.confirmed + tallies.excluded, ratio(late, late + tallies.whole)
     outlasted = schedule.where_begun([tallies.outlasted_control * kept, tallies.outlasted_treatment * kept])
     traffic = dict(zip(clusters, tallies.confirmed.sum(axis=1).tolist(), strict=True))
@@ -297,11 +325,12 @@ def read_run(
         primary_quantile=current.primary_quantile,
         series={},
         stage=stage,
-        halted=history.halted_us is not None,
+        halted=record.halted_us is not None,
         block_us=current.block_us,
         washout_us=current.washout_us,
         settles_within_us=current.settles_within_us,
         planned_pairs=(last_block - start) // 2,
+        first_planned_pairs=max(planned_end - start, 0) // 2,
         confirmed=only(tallies.confirmed),
         excluded=only(tallies.excluded),
         # A node that is cut off for long enough to be late has no grant, and runs control.
@@ -321,23 +350,23 @@ def read_run(
         mixed=only(tallies.mixed),
         outlasting=(tallies.mixed_in_guard + next_block(tallies.mixed_in_washout * kept) + outlasted) * kept,
         exclusion_causes=panel.exclusion_causes(clusters, blocks),
-        suspended=touched(history, clusters, blocks) | (tallies.suspended > 0),
+        suspended=touched(record, clusters, blocks) | (tallies.suspended > 0),
         suspended_pairs=suspended,
         kept=kept,
         first_block=start,
         neighbours=tuple(neighbours_in(current, blocks, traffic, others)),
         hides_hang_ups=_hides_hang_ups(panel, current, clusters, blocks),
-        unhealed=unhealed(history, current.start_of(start)),
+        unhealed=unhealed(record, current.start_of(start)),
     )
     seals = SealsUsed(start, end - 1, *panel.seals(clusters, blocks)) if blocks else None
 
     notes = []
-    if start > screen_end(history):
+    if start > screen_end(record):
         notes.append(
-            f"An edit changed the arms, washout, coin or primary metric at block {start}, "
+            f"An edit changed the arms, washout, coin, groups or primary metric at block {start}, "
             "so earlier blocks are left out."
         )
-    if history.halted_us is not None and last_block < history.experiment.blocks:
+    if record.halted_us is not None and last_block < record.experiment.blocks:
         notes.append(
             "The experiment was halted. Only earlier pairs count, with the wider interval of an early look."
         )
@@ -348,12 +377,12 @@ def read_run(
             "Only a look at that first end gets the narrower final interval."
         )
     table = without_bystanders(table, panel, current.metrics[current.primary_metric])
-    table = replace(table, series=_series(panel, history, current, table, aside))
+    table = replace(table, series=_series(panel, record, current, table, aside))
     return from_series(table, panel, current), seals, notes
 
 
-def set_aside_pairs(history: History) -> set[int]:
-    return {pair for each in history.set_asides for pair in each.pairs(history.experiment)}
+def set_aside_pairs(record: ExperimentRecord) -> set[int]:
+    return {pair for each in record.set_asides for pair in each.pairs(record.experiment)}
 
 
 def kept_blocks(blocks: range, aside: Collection[int]) -> Flags:
@@ -361,13 +390,13 @@ def kept_blocks(blocks: range, aside: Collection[int]) -> Flags:
 
 
 def _series(
-    panel: Panel, history: History, experiment: Experiment, table: Table, aside: Collection[int]
+    panel: Panel, record: ExperimentRecord, experiment: Experiment, table: Table, aside: Collection[int]
 ) -> dict[str, Series]:
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
-    series, kept = {}, kept_blocks(blocks, {*aside, *table.suspended_pairs})
+    series, kept = {}, kept_blocks(blocks, {*aside, *table.suspended_pairs}) & table.schedule.free
     for name, metric in experiment.metrics.items():
         if metric.ratio is None:
-            earlier = (version.experiment.metrics.get(name, metric) for version, _ in history.spans())
+            earlier = (version.experiment.all_metrics.get(name, metric) for version, _ in record.spans())
             coarsest = min([metric, *earlier], key=lambda each: each.kept_bits).precision_percent
             rounded = msgspec.structs.replace(metric, precision_percent=coarsest)
             sealed = panel.series(name, rounded, table.clusters, blocks)
@@ -387,7 +416,7 @@ def _series(
             panel.series(part, metric, table.clusters, blocks).only_in(kept) for part in metric.ratio
         )
         recorded = np.zeros(len(blocks))
-        for version, span in history.spans(blocks.start, blocks.stop):
+        for version, span in record.spans(blocks.start, blocks.stop):
             in_seals = set(metric.ratio) <= set(version.experiment.recorded_metrics)
             recorded[span.start - blocks.start : span.stop - blocks.start] = in_seals
         lengths_us = np.diff(experiment.edges_us)[: KEPT.stop]
@@ -413,59 +442,60 @@ def _says_nothing(series: Series) -> bool:
     return pairs < MIN_PAIRS and not any(each.any() for each in values if each is not None)
 
 
-def _last_block(history: History) -> int:
+def _last_block(record: ExperimentRecord) -> int:
     """Where the run will end once everything is sealed."""
-    if history.halted_us is None:
-        return history.blocks
-    if history.halting_verdict:
-        return history.halting_verdict.end_block
-    ended_us = min(history.halted_us, history.stopped_us or history.halted_us)
-    return max(min(history.blocks, history.experiment.block_at(ended_us)), 0) // 2 * 2
+    if record.halted_us is None:
+        return record.blocks
+    if record.halting_verdict:
+        return record.halting_verdict.end_block
+    ended_us = min(record.halted_us, record.stopped_us or record.halted_us)
+    return max(min(record.blocks, record.experiment.block_at(ended_us)), 0) // 2 * 2
 
 
-def sealed_everywhere(history: History, first_unsealed: Callable[[str, range], int]) -> int:
+def sealed_everywhere(record: ExperimentRecord, first_unsealed: Callable[[str, range], int]) -> int:
     """Where the run ends now. `first_unsealed` takes a cluster and some of its blocks."""
-    last_block = _last_block(history)
+    record = record.tested
+    last_block = record.judged_blocks if isinstance(record, Tested) else _last_block(record)
 
     def first_awaited(cluster: str, blocks: range) -> int:
-        for first, end in minus(((blocks.start, blocks.stop),), history.gaps_in(cluster)):
+        for first, end in minus(((blocks.start, blocks.stop),), record.gaps_in(cluster)):
             if (found := first_unsealed(cluster, range(first, end))) < end:
                 return max(found, first)
         return blocks.stop
 
-    for version, blocks in history.spans(0, last_block):
+    for version, blocks in record.spans(0, last_block):
         end = min(first_awaited(cluster, blocks) for cluster in version.experiment.weights)
         if end < blocks.stop:
             return max(end, blocks.start) // 2 * 2
     return last_block
 
 
-def _restart(history: History, end: int) -> int:
+def _restart(record: ExperimentRecord, end: int) -> int:
     start, asked = 0, None
-    for version, blocks in history.spans(0, end):
+    for version, blocks in record.spans(0, end):
         if (question := _question(version)) != asked:
             start, asked = blocks.start, question
-    return max(start, min(screen_end(history), end))
+    return max(start, min(screen_end(record), end))
 
 
 def _question(version: Version) -> bytes:
     experiment = version.experiment
     parts = experiment.control, experiment.treatment, experiment.washout_us, experiment.primary
     metric = experiment.metrics[experiment.primary_metric]
-    made_of = metric.series, metric.per, metric.scale, metric.series_unit
-    return msgspec.json.encode((*parts, experiment.coin, made_of), order="sorted")
+    made_of = metric.series, metric.per, metric.scale, metric.series_unit, metric.query
+    return msgspec.json.encode((*parts, experiment.tossing, made_of), order="sorted")
 
 
-def _seen_versions(history: History, start: int, end: int) -> list[Version]:
+def _seen_versions(record: ExperimentRecord, start: int, end: int) -> list[Version]:
     """From the last that was written blind to the one in force."""
-    versions = _in_force(history)
-    first, last = _last_blind(versions, start).number, history.version_at(end - 1).number
+    versions = _in_force(record)
+    first, last = _last_blind(versions, start).number, record.version_at(end - 1).number
     return [version for version in versions if first <= version.number <= last]
 
 
-def _in_force(history: History) -> list[Version]:
+def _in_force(record: ExperimentRecord) -> list[Version]:
     """Without those that another replaced before they took effect."""
-    return list({version.first_block: version for version in history.versions}.values())
+    return list({version.first_block: version for version in record.versions}.values())
 
 
 def _last_blind(versions: Sequence[Version], start: int) -> Version:
@@ -475,13 +505,13 @@ def _last_blind(versions: Sequence[Version], start: int) -> Version:
     return list(blind)[-1]
 
 
-def _schedule(history: History, clusters: tuple[str, ...], blocks: range) -> Schedule:
+def _schedule(record: ExperimentRecord, clusters: tuple[str, ...], blocks: range) -> Schedule:
     arms = np.full((len(clusters), len(blocks)), NO_ARM, np.int8)
     matches, sides = np.zeros(arms.shape, np.int64), np.ones(arms.shape, np.int8)
     row_of = {cluster: row for row, cluster in enumerate(clusters)}
     rounds: list[Round] = []
-    paired = history.version_at(blocks.start).experiment.coin != "independent"
-    for version, span in history.spans(blocks.start):
+    first = record.version_at(blocks.start).experiment.design
+    for version, span in record.spans(blocks.start):
         design = version.experiment.design
         sealed = range(span.start, min(span.stop, blocks.stop))
         part = Schedule.of(design, sealed)
@@ -495,8 +525,15 @@ def _schedule(history: History, clusters: tuple[str, ...], blocks: range) -> Sch
         for each in part.rounds:
             # An edit that leaves the holds' length alone leaves the round that it falls in whole.
             moved = replace(each, start=each.start + span.start - blocks.start)
-            if moved.start < span.stop - blocks.start or span.stop == history.blocks:
+            if moved.start < span.stop - blocks.start or span.stop == record.blocks:
                 while rounds and rounds[-1].blocks.stop > moved.start:
                     rounds.pop()
                 rounds.append(moved)
-    return Schedule(arms, matches, paired, tuple(rounds), sides=sides if (sides < 0).any() else None)
+    halves = sides if (sides < 0).any() else None
+    quiet = record.experiment.quiet_blocks
+    opening = msgspec.structs.replace(first, quiet=quiet).opening_pairs * (first.ramp_block == blocks.start)
+    paired, grouped = first.coin != "independent", bool(first.groups)
+    quiet = counted_from(blocks.start, quiet)
+    return Schedule(
+        arms, matches, paired, tuple(rounds), sides=halves, opening=opening, grouped=grouped, quiet=quiet
+    )

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from switchback.api.backup import Snapshot
 from switchback.backup import owed, salvage
-from switchback.backup.opening import OWNER, Servers
+from switchback.backup.open_install import OWNER, Servers
 from switchback.backup.snapshots import heads_of, histories_of, policy_of, under
 from switchback.ledger import lost
 from switchback.ledger.ledger import Ledger
@@ -19,7 +19,7 @@ from switchback.log.chain import Head, LogWriter
 from switchback.log.lanes import UNKNOWN_KEEPS_S, chapter_lane
 from switchback.log.parts import put_whole
 from switchback.schedule.changes import end_by_restore
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.pack import encode, new_name
 from switchback.segments.store import PackGroup, Ref, SegmentStore
 from switchback.server.catalog.catalog import EXPERIMENTS
@@ -45,16 +45,16 @@ async def new_epoch(
 
     `later_reports` are by cluster. They were published, by steps of which nothing is left.
     """
-    histories = histories_of(snapshot)
-    also_s = UNKNOWN_KEEPS_S if len(histories) < len(under(snapshot, EXPERIMENTS)) else ()
+    records = histories_of(snapshot)
+    also_s = UNKNOWN_KEEPS_S if len(records) < len(under(snapshot, EXPERIMENTS)) else ()
     heads, period = heads_of(snapshot), policy_of(snapshot).period
     logs: dict[str, tuple[LogWriter, Ledger]] = {}
 
     def put_for(shard: str) -> Callable[[Sequence[bytes]], Awaitable[list[Ref]]]:
-        lane = chapter_lane(cluster_of(shard), histories, also_s=also_s)
+        lane = chapter_lane(cluster_of(shard), records, also_s=also_s)
         return partial(target.put, "raw", group=PackGroup(period, lane))
 
-    for shard in sorted({*heads, *(c for h in histories for v in h.versions for c in v.experiment.weights)}):
+    for shard in sorted({*heads, *(c for h in records for v in h.versions for c in v.experiment.weights)}):
         head = heads.get(shard, Head())
         head = replace(
             head, epoch=head.epoch + 1, owner=OWNER, reports=later_reports.get(shard, head.reports)
@@ -68,13 +68,13 @@ async def new_epoch(
             _, (absent,) = encode(new_name("raw", SystemRandom(), PackGroup(period)), 0, [shard.encode()])
             log.committed(replace(log.head, tail=absent), 0, now_us)
 
-    def ended(history: History) -> History:
+    def ended(record: ExperimentRecord) -> ExperimentRecord:
         unsealed = {
-            shard: lost.first_unsealed(ledger, history.name)
+            shard: lost.first_unsealed(ledger, record.name)
             for shard, (_, ledger) in logs.items()
             if start_of(shard) == FIRST
         }
-        return end_by_restore(history, unsealed, now_us)
+        return end_by_restore(record, unsealed, now_us)
 
     async def append(log: LogWriter, step: Step, state_before: bytes | None) -> None:
         draft = log.draft(step, [], state_before)
@@ -82,18 +82,18 @@ async def new_epoch(
         log.committed(log.next_head(draft, raw, []), 0, now_us)
 
     for _, ledger in logs.values():
-        owed.presume(ledger.state, histories, snapshot.at_us, now_us)
-    histories = lost.with_jumps_noted(map(ended, histories), (each for _, each in logs.values()), now_us)
+        owed.presume(ledger.state, records, snapshot.at_us, now_us)
+    records = lost.with_jumps_noted(map(ended, records), (each for _, each in logs.values()), now_us)
     for log, ledger in logs.values():
         step = Step(now_us, ledger.state.worked_us, lost.farewells(ledger))
         ledger.replay(step)
         await append(log, step, None)
-        lost.lose(ledger, histories)
+        lost.lose(ledger, records)
         await append(log, replace(step, records=[]), ledger.checkpoint())
-    entries = {EXPERIMENTS + history.name: history.stored() for history in histories}
+    entries = {EXPERIMENTS + record.name: record.stored() for record in records}
     entries |= {log.key: msgspec.msgpack.encode(log.head) for log, _ in logs.values()}
     return replace(snapshot, entries=snapshot.entries | entries), [
-        Ended(history.name, loss.first_blocks, loss.leases_end_us, loss.can_resume)
-        for history in histories
-        if (loss := history.loss) and loss.restored_us == now_us
+        Ended(record.name, loss.first_blocks, loss.leases_end_us, loss.can_resume)
+        for record in records
+        if (loss := record.loss) and loss.restored_us == now_us
     ]

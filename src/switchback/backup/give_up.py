@@ -26,7 +26,7 @@ from switchback.backup import owed, salvage
 from switchback.backup.all_packs import AllPacks, packs_of
 from switchback.backup.folder import frame_of
 from switchback.backup.lost_chapters import LostChapters
-from switchback.backup.opening import Servers, check_releases
+from switchback.backup.open_install import Servers, check_releases
 from switchback.backup.relinking import Committed, Relinker
 from switchback.backup.snapshots import expiry_of, heads_of, histories_of, policy_of
 from switchback.backup.target import Target
@@ -55,7 +55,7 @@ from switchback.log.retention import RETENTION
 from switchback.metadata import audit_trail
 from switchback.metadata.store import Outcome
 from switchback.schedule.changes import with_gap
-from switchback.schedule.versions import Gap, History
+from switchback.schedule.versions import ExperimentRecord, Gap
 from switchback.segments.store import PackGroup, Ref
 from switchback.server.catalog.catalog import EXPERIMENTS, rollback_puts
 from switchback.server.catalog.copies import copy_of, store_copy
@@ -123,8 +123,8 @@ async def give_up_in(target: Servers, packs: AllPacks, force: bool, by: str) -> 
             given_up.packs = sorted({*given_up.packs, *(ref.pack for ref in refs)})
         if not force:
             return given_up
-        histories = {history.name: history for history in histories_of(snapshot)}
-        committed = Committed(found, histories, restoration_in(read).revisions_before)
+        records = {record.name: record for record in histories_of(snapshot)}
+        committed = Committed(found, records, restoration_in(read).revisions_before)
         await committed.search(packs)
         clusters = sorted(set(map(cluster_of, found)))
         shards = [shard for shard in heads_of(snapshot) if cluster_of(shard) in clusters]
@@ -220,7 +220,7 @@ class _Cluster:
             heads[shard] = replace(head, reports=await relinker.reports(head, old_heads))
         ledger = None if name in stuck else await LogWriter(name, old_heads[name], 0).load(self._packs)
         now_us = await self._target.now_us()
-        after = [self._with_gaps(history, ledger, bool(stuck), now_us) for history in before]
+        after = [self._with_gaps(record, ledger, bool(stuck), now_us) for record in before]
         for shard in stuck:
             state = await self._state(shard, old_heads, heads[name].reports, after, now_us)
             (ref,) = await put_whole(partial(self._packs.put, "raw", group=group), [state])
@@ -230,10 +230,10 @@ class _Cluster:
             heads[shard] = replace(heads[shard], checkpoint=checkpoint, ready={}, parts=None)
         put = {HEADS + s: msgspec.msgpack.encode(head) for s, head in heads.items() if head != old_heads[s]}
         blocks = []
-        for was, history in zip(before, after, strict=True):
-            for first, end in spans.minus(history.gaps_in(name), was.gaps_in(name)):
-                put[EXPERIMENTS + history.name] = history.stored()
-                blocks.append(LostBlocks(history.name, name, first, end - 1))
+        for was, record in zip(before, after, strict=True):
+            for first, end in spans.minus(record.gaps_in(name), was.gaps_in(name)):
+                put[EXPERIMENTS + record.name] = record.stored()
+                blocks.append(LostBlocks(record.name, name, first, end - 1))
         given_up = {pack: where for pack, where in policy.given_up.items() if not policy.expiry.covers(pack)}
         for pack, refs in itertools.groupby(sorted(self._packs.lost, key=_PACK), _PACK):
             given_up[pack] = spans.union(given_up.get(pack, ()), self._packs.holes_around(pack, refs))
@@ -242,19 +242,19 @@ class _Cluster:
         return put | audit_trail.puts("install", [act]), blocks
 
     def _with_gaps(
-        self, history: History, first_shard: Ledger | None, is_stuck: bool, now_us: int
-    ) -> History:
+        self, record: ExperimentRecord, first_shard: Ledger | None, is_stuck: bool, now_us: int
+    ) -> ExperimentRecord:
         """For the blocks whose seals are lost, and if a shard is stuck, for those that have none yet."""
-        sealed = self._relinkers[self._name].sealed[history.name]
+        sealed = self._relinkers[self._name].sealed[record.name]
         first_unsealed = max(sealed, default=-1) + 1
         if first_shard:
-            first_unsealed = lost.first_unsealed(first_shard, history.name)
+            first_unsealed = lost.first_unsealed(first_shard, record.name)
         scheduled = spans.union(
             (blocks.start, blocks.stop)
-            for version, blocks in history.spans(0, first_unsealed)
+            for version, blocks in record.spans(0, first_unsealed)
             if self._name in version.experiment.weights
         )
-        settled = spans.union(((block, block + 1) for block in sealed), history.lost_in(self._name))
+        settled = spans.union(((block, block + 1) for block in sealed), record.lost_in(self._name))
         for first, end in spans.minus(scheduled, settled):
             gap = Gap(
                 cause="lost_segment",
@@ -263,10 +263,10 @@ class _Cluster:
                 created_us=now_us,
                 author=self._by,
             )
-            history = replace(history, gaps=(*history.gaps, gap))
+            record = replace(record, gaps=(*record.gaps, gap))
         if is_stuck:
-            return with_gap(history, {self._name: first_unsealed}, "lost_segment", now_us, self._by)
-        return history
+            return with_gap(record, {self._name: first_unsealed}, "lost_segment", now_us, self._by)
+        return record
 
     async def _with_chapter_ended(
         self, relinker: Relinker, head: Head, group: PackGroup, now_us: int
@@ -286,13 +286,18 @@ class _Cluster:
         return replace(head, checkpoint=Checkpoint(min(packs.lost, key=frame_of), ref))
 
     async def _state(
-        self, shard: str, heads: Mapping[str, Head], seals: Ref | None, histories: list[History], now_us: int
+        self,
+        shard: str,
+        heads: Mapping[str, Head],
+        seals: Ref | None,
+        records: list[ExperimentRecord],
+        now_us: int,
     ) -> bytes:
         _, ledger = await salvage.load(self._packs, shard, replace(heads[shard], reports=seals), heads)
         state = ledger.state
-        owed.presume(state, histories, state.at_us, now_us)
+        owed.presume(state, records, state.at_us, now_us)
         ledger.replay(
-            Step(now_us, state.worked_us, [*lost.farewells(ledger), *lost.records_due(state, histories)])
+            Step(now_us, state.worked_us, [*lost.farewells(ledger), *lost.records_due(state, records)])
         )
-        lost.lose(ledger, (history for history in histories if history.loss))
+        lost.lose(ledger, (record for record in records if record.loss))
         return ledger.checkpoint()

@@ -1,6 +1,6 @@
 """Finding the metadata again in the packs: its copies, and where each shard's log ends.
 
-1. An owner claims a head before it stores a step, and drafts each step after the last one's commit. So the
+1. An owner claims a head before it stores a step, and stores each step after the last one's commit. So the
    last step of the latest claim follows every commit, and a fenced owner's tail ranks lower.
 2. That step itself may be uncommitted. To take it is as if its commit had landed late: a new owner stores a
    step before it answers, so nothing else was ever answered in its place.

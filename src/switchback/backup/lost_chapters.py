@@ -1,6 +1,6 @@
 """Making a log's lost chapters anew from the steps that the raw packs still have.
 
-1. Each step names the one before it, and was drafted after that one's commit. So a step that another follows
+1. Each step names the one before it, and was stored after that one's commit. So a step that another follows
    was committed, and across a hole the log goes on at the latest such step.
 2. A checkpoint's state is stored in one write with the first step after it, and lies just behind that.
 3. A chapter lists committed steps and a committed checkpoint, even if it was never committed itself.

@@ -8,13 +8,14 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import asdict, replace
 
+from switchback import formats
 from switchback.api.backup import Snapshot
 from switchback.backup.by_pack import ByPack
 from switchback.errors import FormatError, InputError
 from switchback.segments.replicated.transport import PackName
 from switchback.segments.store import Ref
 
-FORMAT = 1
+FORMAT = formats.BACKUP
 PACKS_PER_LINE = 1000
 _END = b"}}}"
 """Of the packs, the contents and the whole."""

@@ -13,16 +13,17 @@ from msgspec.structs import replace
 
 from switchback.ledger.state import State
 from switchback.schedule.experiment import Experiment
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.vouch import MAX_PENDING_BYTES
 
 
-def presume(state: State, histories: Iterable[History], backup_us: int, now_us: int) -> None:
+def presume(state: State, records: Iterable[ExperimentRecord], backup_us: int, now_us: int) -> None:
     """Given the backup's ledger and histories. No record does this, so a checkpoint must follow."""
     lost = [
-        history.version_at(history.experiment.block_at(now_us)).experiment
-        for history in sorted(histories, key=lambda each: each.experiment.start_us)
-        if history.halted_us is None and history.experiment.start_us < now_us and backup_us < history.end_us
+        record.version_at(record.experiment.block_at(now_us)).experiment
+        for record in sorted(records, key=lambda each: each.experiment.start_us)
+        if record.halted_us is None and record.experiment.start_us < now_us and backup_us < record.end_us
+        if record.handed_over_us is None
     ]
     latest = {name: each for each in lost if state.cluster in each.weights for name in each.control}
     for name, cache in state.targets.known.items():

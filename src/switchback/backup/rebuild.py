@@ -17,7 +17,7 @@ from switchback.api.backup import Snapshot
 from switchback.backup.all_packs import AllPacks, packs_of
 from switchback.backup.epoch import Ended, new_epoch
 from switchback.backup.log_ends import LogEnds, has_copy, refs_in
-from switchback.backup.opening import OWNER, Servers, begin, check_releases, finish, keep_removed
+from switchback.backup.open_install import OWNER, Servers, begin, check_releases, finish, keep_removed
 from switchback.backup.relinking import Committed
 from switchback.backup.segments import LOGS_AT_ONCE, each
 from switchback.backup.snapshots import heads_of, histories_of, under
@@ -208,7 +208,7 @@ async def from_packs(
         snapshot, ended = await new_epoch(target, packs, snapshot, now_us, later)
         await target.await_written_out(progress)
     detail = f"a rebuild, with logs up to {format_second(logs.end_us)}"
-    await finish(target, begun, snapshot, by, detail, None if accept_loss else before.opening)
+    await finish(target, begun, snapshot, by, detail, None if accept_loss else before.install_epoch)
     hooked = sorted(key.removeprefix(HAD_WEBHOOK) for key, had in under(snapshot, HAD_WEBHOOK).items() if had)
     experiments = len(under(snapshot, EXPERIMENTS))
     return Rebuilt(logs.end_us, now_us, experiments, len(heads_of(snapshot)), ended, outdated, hooked)
@@ -265,9 +265,9 @@ async def _reports_past(
     heads: Mapping[str, Head], packs: AllPacks, snapshot: Snapshot, revisions_before: int
 ) -> dict[str, Ref]:
     """By cluster, the last published seals, if they are later than its head. They outlive a home's steps."""
-    histories = {history.name: history for history in histories_of(snapshot)}
-    clusters = {name for h in histories.values() for v in h.versions for name in v.experiment.weights}
-    await (committed := Committed(clusters, histories, revisions_before)).search(packs)
+    records = {record.name: record for record in histories_of(snapshot)}
+    clusters = {name for h in records.values() for v in h.versions for name in v.experiment.weights}
+    await (committed := Committed(clusters, records, revisions_before)).search(packs)
 
     async def date_us(ref: Ref | None) -> int:
         with contextlib.suppress(LostLinkError):
@@ -284,11 +284,11 @@ async def _reports_past(
 
 def _halt_outdated(snapshot: Snapshot, versions: dict[str, int], copied_us: int, by: str) -> Iterator[str]:
     """In the snapshot. The edit came after the last copy, so the pairs before that still count."""
-    histories = {history.name: history for history in histories_of(snapshot)}
+    records = {record.name: record for record in histories_of(snapshot)}
     for name, version in versions.items():
-        if (history := histories.get(name)) is None:
+        if (record := records.get(name)) is None:
             yield name
-        elif len(history.versions) < version and history.halted_us is None:
-            halted = replace(frozen(history, copied_us), halted_us=copied_us, halted_by=by)
+        elif len(record.versions) < version and record.halted_us is None:
+            halted = replace(frozen(record, copied_us), halted_us=copied_us, halted_by=by)
             snapshot.entries[EXPERIMENTS + name] = halted.stored()
             yield name

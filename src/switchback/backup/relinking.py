@@ -41,7 +41,7 @@ from switchback.log.chain import (
 )
 from switchback.log.parts import put_whole
 from switchback.log.reach import LostLinkError
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.expiry import Expiry
 from switchback.segments.pack import kind_of
 from switchback.segments.store import PackGroup, Ref
@@ -52,10 +52,10 @@ class Committed:
     """What the kept packs prove to have been part of some shards' logs."""
 
     def __init__(
-        self, shards: Collection[str], histories: Mapping[str, History], revisions_before: int
+        self, shards: Collection[str], records: Mapping[str, ExperimentRecord], revisions_before: int
     ) -> None:
         self.heads: defaultdict[str, list[Head]] = defaultdict(list)
-        self._shards, self._histories, self._revisions_before = shards, histories, revisions_before
+        self._shards, self._histories, self._revisions_before = shards, records, revisions_before
         self._links: defaultdict[str, dict[Ref, int]] = defaultdict(dict)
         self._followed: set[Ref | None] = set()
 
@@ -98,8 +98,8 @@ class Committed:
 
     def _stands(self, seal: Seal) -> bool:
         """A bucket also keeps the history that a restore has replaced."""
-        history = self._histories.get(seal.plan.experiment)
-        return history is not None and not history.is_lost(seal.cluster, seal.plan.block)
+        record = self._histories.get(seal.plan.experiment)
+        return record is not None and not record.is_lost(seal.cluster, seal.plan.block)
 
 
 class Relinker:

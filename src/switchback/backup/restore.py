@@ -1,7 +1,7 @@
 """Filling an empty install from a backup, as the start of a new epoch.
 
 1. Every segment of the backup is checked, before the install is touched.
-2. The install is closed (see `opening`). If the backup is ahead of fleet time, that resumes where the
+2. The install is closed (see `install_epoch`). If the backup is ahead of fleet time, that resumes where the
    backup left off.
 3. The packs go in. Each shard's log gets a checkpoint without its open blocks, which thus never seal.
    A bucket that may not sync is given time, and is read back.
@@ -20,7 +20,7 @@ import msgspec
 from switchback.backup.by_pack import ByPack
 from switchback.backup.epoch import Ended, new_epoch
 from switchback.backup.folder import Backup, BackupFolder, describe_loss, frame_of
-from switchback.backup.opening import NEVER, begin, check_releases, finish, keep_removed
+from switchback.backup.open_install import NEVER, begin, check_releases, finish, keep_removed
 from switchback.backup.segments import LOGS_AT_ONCE, RECENT_PACKS, FolderSegments, each
 from switchback.backup.snapshots import under
 from switchback.backup.target import Target

@@ -155,10 +155,10 @@ def _check_follows(folder: BackupFolder, new: Snapshot, old: Snapshot) -> None:
 
     def decisions(snapshot: Snapshot) -> set[object]:
         found = set[object]()
-        for history in histories_of(snapshot):
-            found |= {version.digest for version in history.versions}
-            found |= {(history.name, "set aside", one.created_us) for one in history.set_asides}
-            found |= {(history.name, "halted")} if history.halted_us is not None else set()
+        for record in histories_of(snapshot):
+            found |= {version.digest for version in record.versions}
+            found |= {(record.name, "set aside", one.created_us) for one in record.set_asides}
+            found |= {(record.name, "halted")} if record.halted_us is not None else set()
         return found
 
     damaged = damaged_experiments(new) - damaged_experiments(old)

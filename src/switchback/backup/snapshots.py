@@ -8,7 +8,7 @@ from switchback.log.chain import HEADS, Head, decode_head
 from switchback.log.policy import Policy
 from switchback.log.retention import policy_in
 from switchback.metadata.store import Entry, Outcome
-from switchback.schedule.versions import History, decode_history
+from switchback.schedule.versions import ExperimentRecord, decode_record
 from switchback.segments.expiry import Expiry
 from switchback.server.catalog.catalog import EXPERIMENTS
 
@@ -25,19 +25,19 @@ def damaged_experiments(snapshot: Snapshot) -> set[str]:
     names = set()
     for key, value in under(snapshot, EXPERIMENTS).items():
         try:
-            decode_history(value)
+            decode_record(value)
         except FormatError:
             names.add(key.removeprefix(EXPERIMENTS))
     return names
 
 
-def histories_of(snapshot: Snapshot) -> list[History]:
+def histories_of(snapshot: Snapshot) -> list[ExperimentRecord]:
     """Those that can be read. `switchback list` reports the others, and they are copied as they are."""
-    histories = []
+    records = []
     for value in under(snapshot, EXPERIMENTS).values():
         with suppress(FormatError):
-            histories.append(decode_history(value))
-    return histories
+            records.append(decode_record(value))
+    return records
 
 
 def policy_of(snapshot: Snapshot) -> Policy:

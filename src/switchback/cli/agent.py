@@ -18,10 +18,13 @@ from switchback.agent import sidecar
 from switchback.agent.central import agent as central
 from switchback.agent.central.options import CentralOptions
 from switchback.agent.options import Options, Scraping
+from switchback.agent.query import agent as querying
 from switchback.agent.series.discovery import Discovery, is_url, scrape_url
 from switchback.agent.series.source import MAX_SOURCES
+from switchback.agent.shared.names import is_pattern
 from switchback.agent.targets.notice import TargetName, send_notice
-from switchback.agent.targets.specs import CommandSpec, KubernetesSpec, Spec, ValkeySpec
+from switchback.agent.targets.specs import CommandSpec, KubernetesSpec, ManagedValkeySpec, Spec, ValkeySpec
+from switchback.agent.targets.valkey.managed import IN_INFO
 from switchback.agent.targets.valkey.server import DEFAULT_PARAMETERS
 from switchback.agent.targets.valkey.topology import Deployment
 from switchback.cli.output import say
@@ -33,6 +36,7 @@ from switchback.schedule.selectors import parse_matchers, plain_name
 from switchback.service.logs import add_fields, start_logging
 from switchback.service.renewing import RenewingTls
 from switchback.wire.limits import check_cluster_name, check_label
+from switchback.wire.queries import is_query_name
 from switchback.wire.source_names import without_secrets
 from switchback.wire.vouch import CacheState
 
@@ -52,12 +56,23 @@ _CENTRAL_OPTIONS = {
     "no_tls",
     "state_dir",
 }
+_QUERY_OPTIONS = {"query", "arrives_within", "cluster", "name", "timeout", "state_dir"}
 
 
 @click.command()
-@click.option("--cluster", help="That of the service or the app. --prometheus reads all, unless it is given.")
+@click.option(
+    "--cluster",
+    help="That of the service or the app, or a pattern such as 'web-*' for a target that several share. "
+    "--prometheus and --query read all, unless it is given.",
+)
 @click.option("--name", help="Names what it drives. Keep it the same across restarts. [default: HOST:PORT]")
-@click.option("--valkey", "--redis", "url", metavar="URL", help="The server, as valkey://HOST:PORT.")
+@click.option(
+    "--valkey",
+    "--redis",
+    "url",
+    metavar="URL",
+    help="The server, as valkey://HOST:PORT. With --apply, it is only read.",
+)
 @click.option("--valkey-cluster", "seed", metavar="URL", help="Any server of a cluster. All are then driven.")
 @click.option("--sentinel", metavar="URL", help="A Sentinel. Its primary and replicas are then driven.")
 @click.option("--primary", metavar="NAME", help="The primary's name, if the Sentinel watches several.")
@@ -105,6 +120,10 @@ _CENTRAL_OPTIONS = {
     metavar="TIME",
     help="--prometheus has a series' next sample within this time of its last. [default: 2m]",
 )
+@click.option(
+    "--query", metavar="COMMAND", help="Prints a count and a sum for a cluster and a window, as JSON."
+)
+@click.option("--arrives-within", metavar="TIME", help="The store of --query has every row within this time.")
 @click.option("--listen", metavar="[IP:]PORT", help="Serve OFREP and record calls, by default on loopback.")
 @click.option("--monitor", metavar="[IP:]PORT", help="Serve only health and metrics. --listen has them too.")
 @click.option("--certificate", type=Path, help="Serve every port with TLS. Needed off loopback.")
@@ -120,7 +139,7 @@ _CENTRAL_OPTIONS = {
     metavar="TIME",
     help="Between readings. [default: 100ms for one Valkey, 500ms for several, else 1s]",
 )
-@click.option("--timeout", metavar="TIME", default="3s", show_default=True, help="For one call or command.")
+@click.option("--timeout", metavar="TIME", help="For one call or command. [default: 1m for --query, else 3s]")
 @click.option(
     "--converges-within",
     metavar="TIME",
@@ -155,19 +174,30 @@ def agent(
     by: str | None,
     replica_label: str | None,
     samples_within: str | None,
+    query: str | None,
+    arrives_within: str | None,
     listen: str | None,
     monitor: str | None,
     certificate: Path | None,
     key: Path | None,
     no_tls: bool,
     poll: str | None,
-    timeout: str,
+    timeout: str | None,
     converges_within: str | None,
     state_dir: Path | None,
     retire: bool,
 ) -> None:
     """Drive a service's settings, read the metrics that apps export, or serve apps in any language."""
     token = os.environ.get(TOKEN_VARIABLE) or None
+    if query is not None:
+        asking = _query_options(
+            query, arrives_within, cluster or "*", name or "query", timeout or "1m", state_dir
+        )
+        start_logging("agent")
+        add_fields(agent=asking.name)
+        return querying.run(asking)
+    if arrives_within:
+        raise InputError("--arrives-within needs --query.")
     if prometheus is not None:
         monitored = _address("--monitor", monitor) if monitor else None
         tls = _tls([monitored[0]] if monitored else [], certificate, key, no_tls)
@@ -179,7 +209,12 @@ def agent(
         raise InputError("--by, --replica-label and --samples-within need --prometheus.")
     if cluster is None:
         raise click.UsageError("Missing option '--cluster'.")
-    check_cluster_name(cluster)
+    check_cluster_name(cluster.replace("*", "x"))
+    if is_pattern(cluster) and any((hits, seed, sentinel, scrape, discover, otlp, listen, monitor)):
+        raise InputError(
+            "With a pattern, an agent drives one target that those clusters share, and does nothing else. "
+            "Give --valkey, --kubernetes or --apply, and measure with another agent in each cluster."
+        )
     for option, text in (("--name", name), ("--hits", hits), *(("--setting", each) for each in settings)):
         if text is not None:
             check_label(option, text)
@@ -188,9 +223,11 @@ def agent(
     if primary and not sentinel:
         raise InputError("--primary is a name among Sentinels, so it needs --sentinel.")
     url = url or seed or sentinel
-    timeout_s = _duration_us("--timeout", timeout, 100_000) / SECOND_US
-    if sum(map(bool, (url, kubernetes, apply or read))) > 1:
+    timeout_s = _duration_us("--timeout", timeout or "3s", 100_000) / SECOND_US
+    if sum(map(bool, (url or apply or read, kubernetes))) > 1:
         raise InputError("An agent drives one thing. Give --valkey, or --kubernetes, or --apply and --read.")
+    if (seed or sentinel) and (apply or read):
+        raise InputError("With --apply, an agent measures one server. Give its address as --valkey.")
     if not kubernetes and (namespace or used_by or kubeconfig or context):
         raise InputError("--namespace, --used-by, --kubeconfig and --context need --kubernetes.")
     target: Spec | Deployment | None
@@ -228,7 +265,7 @@ def agent(
         asyncio.run(send_notice(TargetName(config, cluster, name), CacheState(0, "down"), retire=True))
         return say(f"From now on, {cluster} needs no agent to vouch for {name}.")
     poll_us = _duration_us(
-        "--poll", poll or ("500ms" if seed or sentinel else "100ms" if url else "1s"), 10_000
+        "--poll", poll or ("500ms" if seed or sentinel else "100ms" if url and not apply else "1s"), 10_000
     )
     start_logging("agent")
     add_fields(cluster=cluster, agent=name)
@@ -242,6 +279,30 @@ def _label_name(option: str, given: str | None, default: str) -> str:
     return plain_name(name)
 
 
+def _refuse_others(option: str, allowed: set[str]) -> None:
+    context = click.get_current_context()
+    for each in context.command.params:
+        is_given = context.get_parameter_source(each.name or "") is ParameterSource.COMMANDLINE
+        if is_given and each.name not in allowed:
+            raise InputError(f"With {option}, an agent only measures. Run another for {each.opts[0]}.")
+
+
+def _query_options(
+    command: str, within: str | None, clusters: str, name: str, timeout: str, state_dir: Path | None
+) -> querying.QueryOptions:
+    _refuse_others("--query", _QUERY_OPTIONS)
+    check_cluster_name(clusters.replace("*", "x"))
+    if not is_query_name(name):
+        raise InputError("With --query, --name takes up to 64 letters, digits, dots, dashes and underscores.")
+    if not within:
+        raise InputError(
+            "--query needs --arrives-within: how long a row can take to reach its store, such as 2h."
+        )
+    words, timeout_s = _words("--query", command), _duration_us("--timeout", timeout, 100_000) / SECOND_US
+    within_us = _duration_us("--arrives-within", within, SECOND_US, 24 * 3600 * SECOND_US)
+    return querying.QueryOptions(load_config(None), name, state_dir, clusters, words, timeout_s, within_us)
+
+
 def _store_options(
     url: str,
     by: str | None,
@@ -251,11 +312,7 @@ def _store_options(
     name: str | None,
     state_dir: Path | None,
 ) -> CentralOptions:
-    context = click.get_current_context()
-    for each in context.command.params:
-        is_given = context.get_parameter_source(each.name or "") is ParameterSource.COMMANDLINE
-        if is_given and each.name not in _CENTRAL_OPTIONS:
-            raise InputError(f"With --prometheus, an agent only measures. Run another for {each.opts[0]}.")
+    _refuse_others("--prometheus", _CENTRAL_OPTIONS)
     if cluster is not None:
         check_cluster_name(cluster)
     check_label("--name", name := name or "prometheus")
@@ -302,6 +359,8 @@ def _target(
 ) -> Spec | None:
     if converges and not apply:
         raise InputError("--converges-within is for a slow setting, so it needs --apply or --kubernetes.")
+    if url and (apply or read):
+        return _managed(url, apply, read, settings or ("policy",), timeout_s, converges)
     if url:
         parameters = {each.partition("=")[0]: each.rpartition("=")[2].lower() for each in settings}
         for name, parameter in parameters.items():
@@ -326,6 +385,33 @@ def _target(
     if apply or read or settings:
         raise InputError("Commands need all of --apply, --read and --setting: only what is read back counts.")
     return None
+
+
+def _managed(
+    url: str,
+    apply: str | None,
+    read: str | None,
+    settings: tuple[str, ...],
+    timeout_s: float,
+    converges: str | None,
+) -> ManagedValkeySpec:
+    if not apply:
+        raise InputError("--read goes with --apply. With neither, the agent drives --valkey by CONFIG SET.")
+    if not read and (unseen := [each for each in settings if each not in IN_INFO]):
+        raise InputError(f"INFO does not show {unseen[0]}, so give --read: only what is read back counts.")
+    converges_us = _converges_us(converges or "1m")
+    target = ManagedValkeySpec(
+        _words("--apply", apply),
+        _words("--read", read) if read else [],
+        list(settings),
+        url,
+        os.environ.get(PASSWORD_VARIABLE),
+        timeout_s=timeout_s,
+        converges_us=converges_us,
+        slow=bool(converges and converges_us),
+    )
+    target.open()
+    return target
 
 
 def _converges_us(text: str) -> int:
@@ -382,7 +468,7 @@ def _default_name(target: Spec | Deployment | None, address: tuple[str, int] | N
         return f"{target.namespace}/{target.ref}"[-128:]
     if isinstance(target, Deployment):
         return f"servers of {target.seed.open().place}"[-128:]
-    if isinstance(target, ValkeySpec):
+    if isinstance(target, ValkeySpec | ManagedValkeySpec):
         place = target.open().place
         host, _, port = place.rpartition(":")
         if host and not re.fullmatch(r"localhost|127\..*|::1|None", host):

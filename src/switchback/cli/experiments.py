@@ -23,7 +23,7 @@ from switchback.cli.options import clusters_option
 from switchback.cli.output import clean, itemized, json_option, note, print_json, print_table, say
 from switchback.config import CONFIG_VARIABLE
 from switchback.errors import InputError, NotFoundError, SwitchbackError, UnavailableError
-from switchback.schedule import rules
+from switchback.schedule import quiet, rules
 from switchback.schedule.candidates import opened
 from switchback.schedule.changes import Change, halt_reason
 from switchback.schedule.durations import format_duration, format_instant, format_second
@@ -33,12 +33,19 @@ from switchback.schedule.versions import Version
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary
 from switchback.wording.candidates import describe_screen
 from switchback.wording.disk import outlook
+from switchback.wording.quiet import describe_quiet
 from switchback.wording.states import LABELS, pause_sentence, phase_of, standing
 
 BAND_BLOCKS = 60
 GROUP_BLOCKS = 10
 DEFAULT_ROWS = 40
-_FILE_FIELDS = {"weights": "clusters", "blocks": "duration", "control": "arms", "treatment": "arms"}
+_FILE_FIELDS = {
+    "weights": "clusters",
+    "blocks": "duration",
+    "control": "arms",
+    "treatment": "arms",
+    "quiet_blocks": "quiet",
+}
 
 file_argument = click.argument("file", type=click.File("rb"))
 force_option = click.option("--force", is_flag=True, help="Go ahead even if the disks are forecast to fill.")
@@ -61,7 +68,9 @@ def create(file: BinaryIO, check: bool, caches: bool, offline: bool, force: bool
         raise InputError("--caches asks the agents, so it cannot go with --offline.")
     if check:
         experiment = _checked(experiment, file)
-        return _show_check(experiment, read.starts_now, _findings(experiment, caches, offline), as_json)
+        return _show_check(
+            experiment, read.starts_now, _findings(experiment, caches, offline, read.names_coin), as_json
+        )
     _show_change(_submit("/v1/experiments", read, file, force), read, as_json)
 
 
@@ -87,7 +96,9 @@ def apply(file: BinaryIO, no_check: bool, force: bool, as_json: bool) -> None:
     """
     read = _read(file)
     if not no_check and not _exists(read):
-        found = check_fleet(_checked(read.experiment, file), Client(), needs_caches=False)
+        found = check_fleet(
+            _checked(read.experiment, file), Client(), needs_caches=False, names_coin=read.names_coin
+        )
         # A racing `apply` may have started it meanwhile, and its agents are then off control.
         if found.problems and not _exists(read):
             raise SwitchbackError(itemized(f"{read.experiment.name} cannot run yet.", found.problems))
@@ -109,6 +120,7 @@ def _checked(experiment: Experiment, file: BinaryIO) -> Experiment:
         rules.check_counters(experiment)
         experiment = rules.with_like_arms(experiment)
         opened(experiment)
+        quiet.check_room(experiment.newly_laid_out().design)
     except InputError as error:
         raise InputError(f"{file.name}: {error}") from error
     return experiment
@@ -135,7 +147,10 @@ def _show_change(change: Change, read: ExperimentFile, as_json: bool) -> None:
     elif not change.changed:
         say(f"Nothing changed: version {change.version} of {change.name} already says this, from {when}.")
     elif change.version == 1:
-        stored = msgspec.structs.replace(read.experiment, start_us=change.effective_us)
+        coin = change.coin or read.experiment.coin
+        stored = msgspec.structs.replace(
+            read.experiment, start_us=change.effective_us, coin=coin, quiet_blocks=change.quiet_blocks
+        )
         say(f"Created {change.name}: {_describe(opened(stored.newly_laid_out()))}")
         if change.disk:
             say(outlook(change.disk))
@@ -143,6 +158,8 @@ def _show_change(change: Change, read: ExperimentFile, as_json: bool) -> None:
         say(f"Version {change.version} of {change.name} takes effect by ending it before {when}.")
     else:
         say(f"Version {change.version} of {change.name} takes effect from {when}.")
+        if read.experiment.quiet:
+            say("Quiet times that it adds count from then. To be on control sooner, use `switchback pause`.")
 
 
 @click.command()
@@ -241,7 +258,8 @@ def schedule(
     if as_json:
         print_json(view)
         return
-    say(f"{view.name}: {_describe(view.versions[-1].experiment)}\n{_state(view)}\n{_horizon(view)}\n")
+    tested = next(each.experiment for each in reversed(view.versions) if not each.experiment.launch)
+    say(f"{view.name}: {_describe(tested)}\n{_state(view)}\n{_horizon(view)}\n")
     print_table(
         ("VERSION", "FROM BLOCK", "WRITTEN", "BY", "DIGEST", "CHANGED"),
         (_version_row(view, version) for version in view.versions),
@@ -262,14 +280,14 @@ def _read(file: BinaryIO) -> ExperimentFile:
     return read
 
 
-def _findings(experiment: Experiment, needs_caches: bool, offline: bool) -> Findings:
+def _findings(experiment: Experiment, needs_caches: bool, offline: bool, names_coin: bool) -> Findings:
     """A file can be checked where no server can be asked, and the answer then says so."""
     if needs_caches:
-        return check_fleet(experiment, Client(), needs_caches=True)
+        return check_fleet(experiment, Client(), needs_caches=True, names_coin=names_coin)
     why = "of --offline" if offline else f"{CONFIG_VARIABLE} is not set"
     if os.environ.get(CONFIG_VARIABLE) and not offline:
         try:
-            return check_fleet(experiment, Client(patience_s=2), needs_caches=False)
+            return check_fleet(experiment, Client(patience_s=2), needs_caches=False, names_coin=names_coin)
         except SwitchbackError as error:
             why = "the servers could not be asked: " + str(error).partition("\n")[0].rstrip(".")
     return Findings(unchecked=[f"What its metrics read, and who would apply its settings, because {why}."])
@@ -321,14 +339,20 @@ def _describe(experiment: Experiment) -> str:
         if hold_blocks
         else "no long holds"
     )
+    if second := experiment.design.second_half if experiment.groups else None:
+        sides = (
+            [name for name, its in experiment.groups.items() if (its[0] in second) == side] for side in (0, 1)
+        )
+        holds += " ({} opposite to {})".format(*map(", ".join, sides))
     keep_us = experiment.keep_raw_us
     raw = f"\nIts raw measurements are deleted after {format_duration(keep_us)}." if keep_us else ""
+    more = "\n".join(filter(None, (describe_quiet(experiment), describe_screen(experiment))))
     return (
         f"{clusters:,} cluster{'s' * (clusters != 1)}, {experiment.blocks:,} blocks of "
         f"{format_duration(experiment.block_us)} with a washout of {format_duration(experiment.washout_us)}, "
         f"{experiment.coin} coin, {holds},\n"
         f"from {format_instant(experiment.start_us)} to {format_instant(experiment.end_us)}.{raw}"
-        f"\n{describe_screen(experiment)}"
+        f"\n{more}"
     ).rstrip()
 
 
@@ -341,6 +365,8 @@ def _horizon(view: ScheduleView) -> str:
         return "The blocks that its backup had not sealed are lost."
     if view.halted_us is not None:
         return f"Its first {view.blocks:,} blocks are sealed as usual, and no others."
+    if view.launch:
+        return f"Its launch begins with block {view.launch.first_block:,}."
     if view.horizon == view.blocks:
         return "Every block is frozen."
     if view.horizon == 0:
@@ -351,7 +377,9 @@ def _horizon(view: ScheduleView) -> str:
 
 def _version_row(view: ScheduleView, version: Version) -> tuple[object, ...]:
     changed = ["created"]
-    if version.number > 1:
+    if launch := version.experiment.launch:
+        changed = ["handed over" if launch.handed_over_us else "launched"]
+    elif version.number > 1:
         old, new = (
             msgspec.json.decode(experiment.canonical(), type=dict[str, msgspec.Raw])
             for experiment in (view.versions[version.number - 2].experiment, version.experiment)
@@ -379,9 +407,14 @@ def _print_arms(view: ScheduleView, clusters: list[str]) -> None:
         return
     count = len(view.arms[clusters[0]])
     frozen = max(0, view.horizon - view.first_block)
-    rows = {
-        cluster: view.arms[cluster][:frozen] + view.arms[cluster][frozen:].lower() for cluster in clusters
-    }
+    latest = view.versions[-1].experiment
+    is_quiet = [latest.is_quiet(view.first_block + at) for at in range(count)]
+    rows = {}
+    for cluster in clusters:
+        row = "".join(
+            "Q" if q and arm == "C" else arm for q, arm in zip(is_quiet, view.arms[cluster], strict=True)
+        )
+        rows[cluster] = row[:frozen] + row[frozen:].lower()
     for band in range(0, count, BAND_BLOCKS):
         groups = range(band, min(band + BAND_BLOCKS, count), GROUP_BLOCKS)
         first = view.first_block + band
@@ -390,7 +423,8 @@ def _print_arms(view: ScheduleView, clusters: list[str]) -> None:
             ("BLOCK", *(str(view.first_block + group) for group in groups)),
             ((cluster, *(row[g : g + GROUP_BLOCKS] for g in groups)) for cluster, row in rows.items()),
         )
-    say("\nC control, T treatment, - not in the experiment. Lower case is not frozen yet.")
+    key = "Q quiet and so on control, " * any(is_quiet)
+    say(f"\nC control, T treatment, {key}- not in the experiment. Lower case is not frozen yet.")
     screen = view.versions[-1].experiment.screen
     for step in {step.first_block: step for step in screen.steps}.values() if screen else ():
         letters = "12345678" if len(step.running) > 1 else "T"

@@ -19,18 +19,18 @@ from switchback.errors import InputError, SwitchbackError
 from switchback.fleet.report import FleetReport, rows, write_rows
 from switchback.fleet.spec import FleetSpec, expand_addresses
 from switchback.fleet.supervisor import Fleet, Progress
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 
 PROGRESS_EVERY_S = 5
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 SIDES = ("before", "inside", "after", "unsure")
 
 
-def read_histories(config: ClientConfig) -> list[History]:
+def read_histories(config: ClientConfig) -> list[ExperimentRecord]:
     """Every experiment, for `Fleet` to account for. None of them if the configuration is only a node's."""
     if not (config.reader_token or config.admin_token):
         return []
-    return Client(config).get("/v1/histories", type=list[History])
+    return Client(config).get("/v1/histories", type=list[ExperimentRecord])
 
 
 @contextlib.contextmanager
@@ -122,7 +122,7 @@ def fleet(record: Path | None, as_json: bool, **options: Any) -> None:
     with on_interrupt(running.stop), running:
         report = running.run(_show_progress)
     if record_file:
-        write_rows(rows(running.tally, running.histories), record_file)
+        write_rows(rows(running.tally, running.records), record_file)
     if as_json:
         print_json(report)
     else:

@@ -33,6 +33,7 @@ COMMANDS = {
     "homes": ("homes", "Keep clusters' raw measurements in their own regions."),
     "retention": ("retention", "Show or set how long raw measurements are kept."),
     "credentials": ("credentials", "Issue, list, rotate and revoke credentials."),
+    "sign-in": ("sign_in", "Let people sign in to the page through OpenID Connect."),
     "plan": ("plan", "Work out how long an experiment must run."),
     "create": ("experiments", "Create an experiment from a file."),
     "edit": ("experiments", "Change an experiment's future blocks."),
@@ -49,6 +50,7 @@ COMMANDS = {
     "audit": ("scans", "Recompute seals from the raw measurements."),
     "export": ("scans", "Write sealed blocks and their measurements as Parquet."),
     "results": ("results", "Show an experiment's effect and verdict."),
+    "launch": ("launch", "Ramp a winner up under its own name, and leave it on."),
     "set-aside": ("set_aside", "Leave an unrelated incident's hours out of the analysis."),
     "page": ("page", "Open the web page, with no certificate warning."),
     "analyze": ("analyze", "Analyze a finished experiment from a CSV file."),
@@ -61,6 +63,7 @@ OTHER_WORDS = {
     "stop": ["halt", "pause", "down"],
     "delete": ["halt"],
     "update": ["edit"],
+    "ship": ["launch"],
 }
 """What people try for a command that is not spelt like it."""
 

@@ -19,6 +19,8 @@ from switchback.wording import candidates, concerns, labels, states, verdicts
 from switchback.wording.format import number, percent, signed
 
 MAX_CLUSTER_ROWS = 10
+PATIENCE_US = 500_000
+"""Before earlier results may stand in, so that the command takes under 2 s."""
 EXIT_CODES: dict[Verdict, int] = {
     "better": 0,
     "no_difference": 10,
@@ -81,6 +83,8 @@ def results_command(
     if wait:
         wait_for_end(Client(), name)
     root = f"/v1/experiments/{segment(name)}"
+    if not (query or wait or exit_code or by):
+        query = f"?patience_us={PATIENCE_US}"
     if html is None:
         with ThreadPoolExecutor(1) as beside:
             asked = None if as_json else beside.submit(Client().get, f"{root}/standing")
@@ -131,7 +135,16 @@ def show(
     if standing:
         ways = states.ways_out(results.experiment, standing.phase, results.verdict)
         now += [f"{way.text} `{way.command}`" for way in ways]
-    paragraphs = {"Now": now, "Why": results.reasons, "Next": results.next_steps, "Note": results.notes}
+    about = [*filter(None, [verdicts.about(results)])]
+    paragraphs = {
+        "What": about,
+        "Cost": verdicts.worth_sentences(results),
+        "Now": now,
+        "Seen": verdicts.direct_lines(results),
+        "Why": results.reasons,
+        "Next": results.next_steps,
+        "Note": results.notes,
+    }
     for label, lines in (paragraphs | {"Also": results.caveats if detail else ()}).items():
         for index, line in enumerate(lines):
             _paragraph("" if index else f"{label}:", line)
@@ -146,7 +159,10 @@ def show(
     if any(row.effect is not None for row in results.metrics):
         say()
         headers = ["metric", "statistic", "control", "effect", "interval", "relative", "margin", "verdict"]
-        print_table(headers, (_metric_row(results, row) for row in results.metrics))
+        print_table(headers, (_metric_row(results, row) for row in (*results.metrics, *results.reported)))
+        for row in results.reported:
+            if why := verdicts.why_blank(row):
+                say(clean(f"{row.name} has no numbers. {why}"))
     for row in results.metrics if detail else [] if breakdown else [primary]:
         _show_breakdown(row, verdicts.warning_on(results, row), detail)
     if breakdown:
@@ -180,8 +196,8 @@ def _relative(row: MetricResult | LabelEffect) -> str:
 
 
 def _metric_row(results: Results, row: MetricResult) -> list[str]:
-    role = "" if row.primary else " (guardrail)"
-    own = verdicts.in_points(shown := verdicts.as_shown(row))
+    role = "" if row.primary or row.reports else " (guardrail)"
+    own = verdicts.in_points(shown := verdicts.in_table(row))
     return [
         row.metric,
         row.statistic,

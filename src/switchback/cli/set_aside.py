@@ -1,14 +1,12 @@
 """`set-aside`: leave the hours of an unrelated incident out of an experiment's analysis."""
 
-from datetime import datetime
-
 import click
 
 from switchback.cli.client import Client, segment
+from switchback.cli.options import read_instant_us
 from switchback.cli.output import clean, json_option, print_json, say
-from switchback.errors import InputError
 from switchback.schedule.changes import SetAsideChange
-from switchback.schedule.durations import format_instant, instant_us
+from switchback.schedule.durations import format_instant
 
 
 @click.command("set-aside")
@@ -22,7 +20,11 @@ def set_aside(name: str, start: str, end: str, reason: str, as_json: bool) -> No
 
     This cannot be undone. It changes no seal, and the result shows the answer both with and without them.
     """
-    body = {"from_us": _instant_us("--from", start), "to_us": _instant_us("--to", end), "reason": reason}
+    body = {
+        "from_us": read_instant_us("--from", start),
+        "to_us": read_instant_us("--to", end),
+        "reason": reason,
+    }
     change = Client().post(f"/v1/experiments/{segment(name)}/set-aside", body, type=SetAsideChange)
     if as_json:
         print_json(change)
@@ -32,19 +34,6 @@ def set_aside(name: str, start: str, end: str, reason: str, as_json: bool) -> No
         f"{format_instant(change.from_us)} to {format_instant(change.to_us)}. "
         f"`switchback results {clean(name)}` shows both answers."
     )
-
-
-def _instant_us(option: str, text: str) -> int:
-    try:
-        moment = datetime.fromisoformat(text.strip().upper())
-    except ValueError:
-        moment = None
-    if moment is None or moment.tzinfo is None:
-        raise InputError(
-            f"{option} must be a date and time with a UTC offset, such as 2027-02-03T14:00Z, "
-            f"not {text[:40]!r}."
-        )
-    return instant_us(moment)
 
 
 COMMANDS = [set_aside]

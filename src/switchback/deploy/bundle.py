@@ -9,7 +9,9 @@ from typing import TypeVar
 
 import msgspec
 
+from switchback import formats
 from switchback.config import trusting
+from switchback.durable import write_secret
 from switchback.errors import InputError
 from switchback.segments.bucket import Bucket
 from switchback.segments.layout import region_of
@@ -57,7 +59,7 @@ class Server(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 class Machine(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """`machine.toml`."""
 
-    format: int = 1
+    format: int = formats.BUNDLE
     install: str
     server_token: str
     first_tokens: dict[str, str]
@@ -81,12 +83,17 @@ class Bundle:
 
     @property
     def admitted_file(self) -> Path:
-        """The authorities whose certificates etcd and the launcher let in. See `admission`."""
+        """Whom etcd and the launcher let in: only the install's own. The operator's may sign for anybody."""
         return (
             self.folder / "admitted.pem"
             if OWN_AUTHORITY in self.authority_file.read_text()
             else self.authority_file
         )
+
+    def write_admitted(self) -> None:
+        private, _, own = self.authority_file.read_text().partition(OWN_AUTHORITY)
+        if own:
+            write_secret(self.admitted_file, private.encode())
 
     @property
     def identity_file(self) -> Path:

@@ -60,7 +60,7 @@ async def await_copies(
     zones, now_s = {peer.name: peer.zone for peer in staying}, asyncio.get_running_loop().time
     layout, homes = Layout(zones, min(2, len(zones))), Homes()
     survey = Survey(staying[0].name, lambda: list(replicas), lambda: replicas, lambda: layout)
-    scrubs = _Scrubs(replicas, progress)
+    scrubs = _Scrubs(replicas)
     try:
         said, said_s, clean_rounds, first = "", now_s(), 0, dict[str, Spans]()
         last_answers: dict[str, int] = {}  # A server forgets its own whenever it misses a peer.
@@ -171,8 +171,8 @@ def peers_of(servers: Sequence[Server]) -> list[Peer]:
 class _Scrubs:
     """An inventory says only what was good when it was last read, which can be a week ago."""
 
-    def __init__(self, replicas: Mapping[str, Replica], progress: Progress) -> None:
-        self._replicas, self._progress = replicas, progress
+    def __init__(self, replicas: Mapping[str, Replica]) -> None:
+        self._replicas = replicas
         self._asked: dict[str, str] = {}
         """By server, the run that was asked. One that restarts forgets."""
 
@@ -182,11 +182,7 @@ class _Scrubs:
 
     async def _left_on(self, name: str, view: View) -> int:
         if not view.present or self._asked.get(name) == view.run:
-            return view.unscrubbed or 0
-        if view.unscrubbed is None:
-            self._asked[name] = view.run
-            self._progress(f"{name} runs an earlier release, so its copies are counted without being read.")
-            return 0
+            return view.unscrubbed
         with contextlib.suppress(UnavailableError, TimeoutError):
             await asyncio.wait_for(self._replicas[name].scrub(), INVENTORY_TIMEOUT_S)
             self._asked[name] = view.run

@@ -8,7 +8,7 @@ from contextlib import suppress
 import msgspec
 
 from switchback.deploy.bundle import Bundle, Server
-from switchback.deploy.etcd.admin import EtcdAdmin, decode_seats
+from switchback.deploy.etcd.admin import EtcdAdmin, decode_etcd_members
 from switchback.deploy.etcd.comparing import contents
 from switchback.deploy.remote import fetch, launcher_state, not_working
 from switchback.errors import UnavailableError
@@ -28,7 +28,9 @@ def faults(bundle: Bundle, servers: Sequence[Server]) -> dict[str, str]:
     if reasons := not_working(tls, servers):
         return reasons
     try:
-        return _strangers(bundle, servers) | _wrong_seats(bundle, servers) | _unwritable(bundle, servers)
+        return (
+            _strangers(bundle, servers) | _wrong_etcd_members(bundle, servers) | _unwritable(bundle, servers)
+        )
     except UnavailableError as error:
         return {"an answer": str(error)}
 
@@ -81,7 +83,7 @@ def _strangers(bundle: Bundle, servers: Sequence[Server]) -> dict[str, str]:
     return dict.fromkeys(sorted(names), why)
 
 
-def _wrong_seats(bundle: Bundle, servers: Sequence[Server]) -> dict[str, str]:
+def _wrong_etcd_members(bundle: Bundle, servers: Sequence[Server]) -> dict[str, str]:
     """Three members can spare one, so more may take their seats in turn, with a wait after each.
 
     The hook's servers do not say who is to have a seat. It may stop one that has none, to take the free one.
@@ -97,23 +99,21 @@ def _wrong_seats(bundle: Bundle, servers: Sequence[Server]) -> dict[str, str]:
         return {}
     names = {server.etcd_peer_url: server.name for server in servers}
     return {
-        names.get(seat.peer_url, seat.name or seat.peer_url): (
+        names.get(etcd_member.peer_url, etcd_member.name or etcd_member.peer_url): (
             "etcd counts on its vote, but it runs no member. Restart it, or if it is gone, `remove` it"
         )
-        for seat in decode_seats(fetch(tls, f"{seated[0].etcd_peer_url}/members"))
-        if not seat.learner and all(seat.peer_url != server.etcd_peer_url for server in seated)
+        for etcd_member in decode_etcd_members(fetch(tls, f"{seated[0].etcd_peer_url}/members"))
+        if not etcd_member.learner and all(etcd_member.peer_url != server.etcd_peer_url for server in seated)
     }
 
 
 def _unwritable(bundle: Bundle, servers: Sequence[Server]) -> dict[str, str]:
-    """With a bucket, a server of 0.6.0 needs no room, and has no such route."""
     reasons = {}
     for server in servers:
         try:
             _call(bundle, server, f"probe?server={server.name}&shelf=raw", b"")
         except UnavailableError as error:
-            if not (bundle.machine().s3 and " answered 404 " in str(error)):
-                reasons[server.name] = f"its disk takes no measurements: {error}"
+            reasons[server.name] = f"its disk takes no measurements: {error}"
     return reasons
 
 

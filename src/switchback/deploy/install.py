@@ -159,8 +159,8 @@ class Install:
         self.wait_ready(names, timeout_s, start=True)
         states = {s.name: launcher_state(self.bundle(s.name).tls(), s) for s in manifest.servers}
         # One at a time, and new etcd members before old ones, so that a quorum serves throughout.
-        seats = {member.name for member in manifest.members}
-        for name in sorted(names, key=lambda name: (states[name].has_etcd, name not in seats)):
+        etcd_members = {member.name for member in manifest.members}
+        for name in sorted(names, key=lambda name: (states[name].has_etcd, name not in etcd_members)):
             bundle = self.bundle(name)
             if launcher_state(bundle.tls(), manifest.server(name)).fingerprint != bundle.fingerprint():
                 self.stop(name)

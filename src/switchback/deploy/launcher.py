@@ -19,19 +19,18 @@ import msgspec
 from aiohttp import web
 
 from switchback.deploy import processes
-from switchback.deploy.admission import write_admitted
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
 from switchback.deploy.claims import claim
 from switchback.deploy.etcd.admin import EtcdAdmin
+from switchback.deploy.etcd.cluster_ids import note_etcd_cluster_id, why_foreign
 from switchback.deploy.etcd.guard import POLL_S, SETTLED_S, Guard
-from switchback.deploy.etcd.history import note_history, why_foreign
 from switchback.deploy.etcd.leadership import keep_lead_fit
-from switchback.deploy.etcd.leaving import await_successors, give_up_seat, until_seated
+from switchback.deploy.etcd.leaving import await_successors, give_up_membership, until_member
 from switchback.deploy.etcd.lookout import Lookout
 from switchback.deploy.etcd.maintenance import EtcdMaintenance
+from switchback.deploy.etcd.placeholder_members import PlaceholderMembers
 from switchback.deploy.etcd.start_order import OLDER_COPY
-from switchback.deploy.etcd.vacancy import Vacancies
 from switchback.deploy.ports import check_free
 from switchback.deploy.rebuilding import kept_packs, set_metadata_aside
 from switchback.deploy.state import State
@@ -50,7 +49,7 @@ from switchback.service.standing_calls import answering
 
 MAX_LOG_BYTES = 16 << 20
 RENEWAL_POLL_S = 5.0
-HISTORY_POLL_S = 5.0
+CLUSTER_ID_POLL_S = 5.0
 log = logging.getLogger(__name__)
 
 
@@ -67,7 +66,7 @@ class Launcher:
         self._settings = bundle.settings(data / "server", bind, zone and checked_zone(zone))
         self._guard: Guard | None = None
         self._lookout: Lookout | None = None
-        self._vacancies: Vacancies | None = None
+        self._placeholder_members: PlaceholderMembers | None = None
 
     async def run(self) -> None:
         """Until SIGTERM or SIGINT."""
@@ -81,9 +80,9 @@ class Launcher:
             if self._me.etcd:
                 self._guard = Guard(self._bundle, self._data / "etcd", self._bind, http)
                 self._lookout = lookout = Lookout(http, self._me, self._members, self._data)
-                self._vacancies = Vacancies(admin, lookout, self._me, self._members)
+                self._placeholder_members = PlaceholderMembers(admin, lookout, self._me, self._members)
                 upkeep = EtcdMaintenance(admin, self._me, self._members)
-                duties += [self._guard.run, upkeep.run, self._vacancies.run, lookout.time_syncs]
+                duties += [self._guard.run, upkeep.run, self._placeholder_members.run, lookout.time_syncs]
                 duties.append(functools.partial(keep_lead_fit, admin, lookout, self._me, self._members))
             elif self._members:
                 if (self._data / "etcd").exists():
@@ -110,8 +109,8 @@ class Launcher:
             await first(self._guard.run(), succeeded())
             self._guard = None
         while True:
-            await give_up_seat(admin, self._me, self._members, self._data)
-            await until_seated(admin, self._me, self._members)
+            await give_up_membership(admin, self._me, self._members, self._data)
+            await until_member(admin, self._me, self._members)
 
     def _claim(self) -> None:
         """Become the only user of the bundle, its data and its ports."""
@@ -124,7 +123,7 @@ class Launcher:
             self._settings = msgspec.structs.replace(self._settings, await_restore=True)
         if self._settings.await_restore and not (self._data / "etcd").exists():
             self._bundle.had_data_file.unlink(missing_ok=True)
-        write_admitted(self._bundle)
+        self._bundle.write_admitted()
         write_secret(self._bundle.settings_file, msgspec.toml.encode(self._settings))
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (min(most, 1 << 20), most))
@@ -178,8 +177,8 @@ class Launcher:
     async def _serve_until(self, stopping: asyncio.Event, admin: EtcdAdmin) -> None:
         """The server ends before etcd does, so that it can hand over its shards."""
         await first(stopping.wait(), self._keep_server(admin))
-        if self._vacancies:
-            await self._vacancies.before_stopping()
+        if self._placeholder_members:
+            await self._placeholder_members.before_stopping()
 
     async def _own_quorum(self, admin: EtcdAdmin) -> int:
         """Wait for one that this data folder may join, and return its history."""
@@ -187,19 +186,19 @@ class Launcher:
         async def quorum_at(member: Server) -> tuple[Server, int]:
             while True:
                 with suppress(UnavailableError):
-                    return member, await admin.history(member)
+                    return member, await admin.etcd_cluster_id(member)
                 await asyncio.sleep(POLL_S)
 
         while True:
-            via, history = await first(*map(quorum_at, self._members))
+            via, etcd_cluster_id = await first(*map(quorum_at, self._members))
             with suppress(UnavailableError, OSError):  # The guard may move the log while it is read.
                 await admin.check_not_removed(via, self._me.name)
                 if (foreign := await why_foreign(admin, via, self._data)) and not self._foreign:
                     log.error("%s", foreign)
                 self._foreign = foreign
                 if not foreign:
-                    note_history(self._data, history)
-                    return history
+                    note_etcd_cluster_id(self._data, etcd_cluster_id)
+                    return etcd_cluster_id
             await asyncio.sleep(RESTART_PAUSE_S if self._foreign else POLL_S)
 
     async def _let_serve(self, server: asyncio.subprocess.Process, admin: EtcdAdmin) -> None:
@@ -207,14 +206,14 @@ class Launcher:
 
         A server that finds itself removed ends. At its next start, this ends the launcher too.
         """
-        history = await self._own_quorum(admin) if self._members else 0
+        etcd_cluster_id = await self._own_quorum(admin) if self._members else 0
         assert server.stdin
         with suppress(ConnectionError):
             server.stdin.write(b"\n")
         for member in itertools.cycle(self._members):
-            await asyncio.sleep(HISTORY_POLL_S)
+            await asyncio.sleep(CLUSTER_ID_POLL_S)
             with suppress(UnavailableError):
-                if await admin.history(member) != history:
+                if await admin.etcd_cluster_id(member) != etcd_cluster_id:
                     return
         await asyncio.Event().wait()
 

@@ -102,10 +102,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             raise InputError("A one-server install uses SQLite and cannot grow. Make a new install instead.")
         if reused := [server.name for server in servers if server.name in self.removed]:
             raise InputError(f"A server named {reused[0]} was removed. Give the new one another name.")
-        seats = seated(servers, down)
+        etcd_members = seated(servers, down)
         return replace(
             self,
-            servers=tuple(replace(server, etcd=server in seats) for server in servers),
+            servers=tuple(replace(server, etcd=server in etcd_members) for server in servers),
             identities={
                 server.name: self.identities.get(server.name) or issue(self.authority, server.host)
                 for server in servers

@@ -7,7 +7,7 @@ process table is the record, even of children that outlived their launcher.
 import signal
 import sys
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -35,8 +35,7 @@ def etcd_mark(bundle: Bundle) -> str:
 
 def find(bundles: Iterable[Bundle]) -> dict[Bundle, dict[psutil.Process, Role]]:
     """Each bundle's live processes. The launcher comes first, so killing in order restarts nothing."""
-    psutil.process_iter.cache_clear()  # Or it skips a process whose id was another's at the last listing.
-    table = [(p, p.info["cmdline"], p.info["ppid"]) for p in psutil.process_iter(["cmdline", "ppid"])]
+    table = list(_table())
     found: dict[Bundle, dict[psutil.Process, Role]] = {}
     for bundle in bundles:
         marks: dict[Role, list[str]] = {
@@ -58,6 +57,14 @@ def find(bundles: Iterable[Bundle]) -> dict[Bundle, dict[psutil.Process, Role]]:
             {process: "worker" for process, command, parent in table if command and parent in servers}
         )
     return found
+
+
+def _table() -> Iterator[tuple[psutil.Process, list[str], int | None]]:
+    """Each with its command and its parent. `psutil.process_iter` skips or raises where an id is reused."""
+    for pid in psutil.pids():
+        with suppress(psutil.NoSuchProcess, FileNotFoundError):
+            info = (process := psutil.Process(pid)).as_dict(["cmdline", "ppid"])
+            yield process, info["cmdline"] or [], info["ppid"]
 
 
 def send(processes: Iterable[psutil.Process], number: signal.Signals) -> None:

@@ -82,7 +82,7 @@ def _follow(install: Install, manifest: Manifest) -> None:
 def _remove_again(
     bundle: Bundle, manifest: Manifest, names: Sequence[str], leaving: Sequence[Server]
 ) -> Manifest:
-    """Up to 0.6.0, they could join again. And their seats are free if no heir was up."""
+    """Up to 0.6.0, they could join again. And their seats are free if no successor was up."""
     working, via = _working(bundle, [server for server in manifest.servers if server not in leaving])
     _forget(bundle, dict.fromkeys(names, ""), via)
     if leaving:  # Their removal deals the seats.
@@ -174,9 +174,9 @@ async def _try_to_forget(bundle: Bundle, name: str, peer_url: str, via: Server) 
     async with HttpClient(bundle.tls()) as http:
         admin = EtcdAdmin(http)
         await admin.mark_removed(via, name)
-        for seat in await admin.seats(via):
-            if seat.peer_url == peer_url or seat.name == name:
-                await admin.call(via, "cluster/member/remove", ID=seat.id)
+        for etcd_member in await admin.etcd_members(via):
+            if etcd_member.peer_url == peer_url or etcd_member.name == name:
+                await admin.call(via, "cluster/member/remove", ID=etcd_member.id)
     meta = EtcdMeta([via.etcd_url], bundle.tls())
     try:
         workers = await meta.transact(read=[f"{SERVERS}{name}/"])

@@ -61,6 +61,6 @@ def _settled(install: Install) -> Manifest:
     for server in manifest.servers:
         bundle = install.bundle(server.name)
         if launcher_state(bundle.tls(), server).fingerprint != bundle.fingerprint():
-            fix = "Run `switchback up`" if manifest.local else f"Copy {bundle.folder} to it and restart it"
-            raise InputError(f"{server.name} runs from an older bundle. {fix}, then run this again.")
+            remedy = "Run `switchback up`" if manifest.local else f"Copy {bundle.folder} to it and restart it"
+            raise InputError(f"{server.name} runs from an older bundle. {remedy}, then run this again.")
     return manifest

@@ -63,9 +63,9 @@ def seated(servers: Sequence[Server], down: Collection[str] = ()) -> list[Server
     held = [server for server in servers if server.etcd]
     free = [server for server in servers if not server.etcd and server.name not in down]
     for place_of, count in product((_region, _zone), (5, 3)):
-        seats = _filled([], held + free, count, place_of, count // 2, held)
-        if len(seats) == count <= wanted:
-            return seats
+        etcd_members = _filled([], held + free, count, place_of, count // 2, held)
+        if len(etcd_members) == count <= wanted:
+            return etcd_members
     return _filled(held, free, wanted, _zone, wanted)
 
 
@@ -78,7 +78,7 @@ def _region(server: Server) -> str:
 
 
 def _filled(
-    seats: Sequence[Server],
+    etcd_members: Sequence[Server],
     others: Sequence[Server],
     count: int,
     place_of: Callable[[Server], str],
@@ -86,11 +86,13 @@ def _filled(
     first: Collection[Server] = (),
 ) -> list[Server]:
     """Up to `count` seats, with at most `most` in a place. Each goes where there are the fewest so far."""
-    seats, others = list(seats), list(others)
+    etcd_members, others = list(etcd_members), list(others)
 
     def beside(server: Server, place: Callable[[Server], str] = place_of) -> int:
-        return sum(place(seat) == place(server) for seat in seats)
+        return sum(place(etcd_member) == place(server) for etcd_member in etcd_members)
 
-    while len(seats) < count and (others := [s for s in others if s not in seats and beside(s) < most]):
-        seats.append(min(others, key=lambda s: (s not in first, beside(s, _region), beside(s, _zone))))
-    return seats
+    while len(etcd_members) < count and (
+        others := [s for s in others if s not in etcd_members and beside(s) < most]
+    ):
+        etcd_members.append(min(others, key=lambda s: (s not in first, beside(s, _region), beside(s, _zone))))
+    return etcd_members

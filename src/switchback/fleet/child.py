@@ -36,15 +36,15 @@ class Child:
         self._thread.join()
 
     def _talk(self, descriptor: int, setup: Setup, orders: Callable[[], Orders]) -> None:
-        told = setup.orders.histories
+        told = setup.orders.records
         try:
             with Connection(descriptor) as worker:
                 worker.send(setup)
                 while isinstance(message := worker.recv(), Status):
                     self.status, self.heard_s = message, time.monotonic()
                     new = orders()
-                    worker.send(replace(new, histories=None) if new.histories is told else new)
-                    told = new.histories
+                    worker.send(replace(new, records=None) if new.records is told else new)
+                    told = new.records
                 self.status, self.outcome = message.status, message
         except (OSError, EOFError):
             pass

@@ -11,11 +11,11 @@ import msgspec
 from switchback.config import ClientConfig
 from switchback.fleet.latency import DatabaseUse
 from switchback.fleet.layout import CachePlan, ProcessPlan
+from switchback.fleet.recorder import Diary
 from switchback.fleet.report import LostNode
 from switchback.fleet.spec import FleetSpec
 from switchback.fleet.tally import Tally
-from switchback.fleet.witness import Diary
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 
 STATUS_EVERY_S = 0.25
 NOTICE_TICKS = 10
@@ -34,7 +34,7 @@ class Orders(msgspec.Struct, frozen=True):
     end_tick: int
     staffing: dict[str, Staffing]
     """By cluster."""
-    histories: list[History] | None
+    records: list[ExperimentRecord] | None = msgspec.field(name="histories")
     """None if they have not changed."""
     backend_ms: float
     """How long the shared database takes now."""

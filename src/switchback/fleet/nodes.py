@@ -16,10 +16,10 @@ from typing import Any, Literal
 import switchback
 from switchback.clock import SECOND_US, Interval, SystemClock, drift_us
 from switchback.config import ClientConfig
+from switchback.fleet.recorder import Diary, Recorder
 from switchback.fleet.report import LostNode
 from switchback.fleet.spec import FleetSpec
 from switchback.fleet.turnover import Cause
-from switchback.fleet.witness import Diary, Witness
 from switchback.timing import BATCH_INTERVAL_US
 
 COUNTERS = ("recorded", "acknowledged", "late", "dropped")
@@ -66,7 +66,7 @@ class Nodes:
     def __init__(self, spec: FleetSpec, configs: Mapping[str, ClientConfig], spool_dir: str) -> None:
         self._spec, self._configs, self._spool_dir = spec, configs, spool_dir
         self.slowest_join_s = 0.0
-        self.witness = Witness(spec.true_us, spec.look_s) if spec.witness else None
+        self.recorder = Recorder(spec.true_us, spec.look_s) if spec.witness else None
         self.joining: dict[switchback.Node, asyncio.Task[None]] = {}
         self.lost: list[LostNode] = []
         self._open: dict[switchback.Node, str] = {}
@@ -96,8 +96,8 @@ class Nodes:
             clock=skew if spec.clock_spread_s else None,
         )
         self._open[node] = name
-        if self.witness:
-            self.witness.watch(node, Diary(cluster, name, role, opened_us))
+        if self.recorder:
+            self.recorder.watch(node, Diary(cluster, name, role, opened_us))
         self.joining[node] = asyncio.create_task(self._join(node, time.monotonic()))
         return node
 
@@ -131,15 +131,15 @@ class Nodes:
         del self.joining[node]
 
     async def _close(self, node: switchback.Node) -> None:
-        if self.witness:
-            self.witness.forget(node)
+        if self.recorder:
+            self.recorder.forget(node)
         await node.close_async(self._spec.flush_s)
         del self._open[node]
         self._closed.update(_counts(node))
 
     async def _take_away(self, node: switchback.Node, cause: Cause) -> None:
-        if self.witness:
-            self.witness.forget(node)
+        if self.recorder:
+            self.recorder.forget(node)
         at_us = self._spec.true_us()
         if cause in ("vanished", "crashed"):
             self._delete_spool(node)  # While the node holds its lock, so that no other can adopt it.

@@ -6,15 +6,16 @@ from pathlib import Path
 
 import msgspec
 
+from switchback import formats
 from switchback.fleet.tally import LATENCY_UNITS_PER_MS, Cell, Sums, Tally
 from switchback.fleet.turnover import Cause
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 
 
 class Row(msgspec.Struct, frozen=True, kw_only=True):
     """The measurements of one cluster that share a block, a window and a stamp."""
 
-    format: int = 1
+    format: int = formats.FLEET_REPORT
     cluster: str
     experiment: str
     block: int
@@ -120,9 +121,9 @@ class FleetReport(msgspec.Struct, frozen=True, kw_only=True):
     accounts: list[Account]
 
 
-def rows(tally: Tally, histories: Iterable[History] = ()) -> list[Row]:
-    """A candidate has its name only if its experiment is among `histories`."""
-    by_name = {each.name: each for each in histories}
+def rows(tally: Tally, records: Iterable[ExperimentRecord] = ()) -> list[Row]:
+    """A candidate has its name only if its experiment is among `records`."""
+    by_name = {each.name: each for each in records}
     found = [_row(cell, sums, by_name.get(cell.experiment)) for cell, sums in tally.cells.items()]
     return sorted(found, key=lambda row: (row.cluster, row.experiment, row.block, row.kept))
 
@@ -134,38 +135,38 @@ def write_rows(found: Iterable[Row], path: Path) -> None:
     draft.replace(path)
 
 
-def accounts(tally: Tally, histories: Iterable[History]) -> list[Account]:
+def accounts(tally: Tally, records: Iterable[ExperimentRecord]) -> list[Account]:
     found = []
-    for history in histories:
+    for record in records:
         sides: defaultdict[str, Counter[str]] = defaultdict(Counter)
         for cell, sums in tally.cells.items():
-            if cell.experiment == history.name:
+            if cell.experiment == record.name:
                 last = cell.block if cell.unsure_until_block is None else cell.unsure_until_block
-                side, *others = {_side(history, cell.cluster, block) for block in (cell.block, last)}
+                side, *others = {_side(record, cell.cluster, block) for block in (cell.block, last)}
                 sides[cell.cluster]["unsure" if others else side] += sums.measurements
-        for cluster in sorted(history.clusters() & tally.by_cluster.keys()):
+        for cluster in sorted(record.clusters() & tally.by_cluster.keys()):
             inside, after, unsure = (sides[cluster][side] for side in ("inside", "after", "unsure"))
             account = Account(
                 cluster=cluster,
-                experiment=history.name,
+                experiment=record.name,
                 before=tally.by_cluster[cluster] - inside - after - unsure,
                 inside=inside,
                 after=after,
                 unsure=unsure,
-                known_in_time=history.name not in tally.learned_late,
+                known_in_time=record.name not in tally.learned_late,
             )
             found.append(account)
     return found
 
 
-def _side(history: History, cluster: str, block: int) -> str:
+def _side(record: ExperimentRecord, cluster: str, block: int) -> str:
     if block < 0:
         return "before"
-    covered = block < history.blocks and cluster in history.version_at(block).experiment.weights
+    covered = block < record.blocks and cluster in record.version_at(block).experiment.weights
     return "inside" if covered else "after"
 
 
-def _row(cell: Cell, sums: Sums, history: History | None) -> Row:
+def _row(cell: Cell, sums: Sums, record: ExperimentRecord | None) -> Row:
     stamp = cell.stamp
     latency_ms = sums.latency_units / LATENCY_UNITS_PER_MS
     return Row(
@@ -176,7 +177,7 @@ def _row(cell: Cell, sums: Sums, history: History | None) -> Row:
         unsure_until_block=cell.unsure_until_block,
         version=stamp.version if stamp else None,
         stamp_block=stamp.block if stamp else None,
-        arm=(history.arm_name(stamp.version, stamp.arm) if history else stamp.arm.label) if stamp else None,
+        arm=(record.arm_name(stamp.version, stamp.arm) if record else stamp.arm.label) if stamp else None,
         status=stamp.status.label if stamp else None,
         count=sums.measurements,
         sums={"latency_ms": latency_ms, "hit": sums.hits, "error": sums.errors},

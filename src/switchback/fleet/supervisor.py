@@ -25,10 +25,10 @@ from switchback.fleet.autoscaler import Autoscaler
 from switchback.fleet.child import Child
 from switchback.fleet.latency import database_ms, mean_query_cost
 from switchback.fleet.messages import NOTICE_TICKS, Orders, Setup, Staffing, Status
+from switchback.fleet.recorder import Diary
 from switchback.fleet.spec import TICK_S, FleetSpec
 from switchback.fleet.tally import Tally
-from switchback.fleet.witness import Diary
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 
 STEP_S = 1.0
 READY_TIMEOUT_S = 60.0
@@ -58,7 +58,7 @@ class Fleet:
         self,
         spec: FleetSpec,
         config: ClientConfig,
-        read_histories: Callable[[], list[History]] = list,
+        read_histories: Callable[[], list[ExperimentRecord]] = list,
         cluster_configs: Mapping[str, ClientConfig] | None = None,
     ) -> None:
         self.spec = spec
@@ -68,7 +68,7 @@ class Fleet:
         """Filled then too, if the spec asks for a witness."""
         self._configs = {each.name: config for each in layout.clusters(spec)} | dict(cluster_configs or {})
         self._read_histories = read_histories
-        self.histories: list[History] = []
+        self.records: list[ExperimentRecord] = []
         self._plans = layout.processes(spec)
         self._groups = {group.cluster.name: group for group in layout.groups(spec)}
         self._scalers = {
@@ -96,7 +96,7 @@ class Fleet:
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as cleanup:
             _allow_many_files()
-            self.histories = self._read_histories()
+            self.records = self._read_histories()
             self._spool_dir = self.spec.spool_dir or tempfile.mkdtemp(prefix="switchback-fleet-")
             cleanup.callback(self._close)
             with contextlib.ExitStack() as sockets:
@@ -161,7 +161,7 @@ class Fleet:
 
     def _orders(self) -> Orders:
         backend_ms = database_ms(self._query_cost(), self._database_size)
-        return Orders(self._start_s, self._end_tick, self._staffing, self.histories, backend_ms)
+        return Orders(self._start_s, self._end_tick, self._staffing, self.records, backend_ms)
 
     def _query_cost(self) -> float:
         return mean_query_cost([use for status in self._statuses() for use in status.database_uses])
@@ -235,8 +235,8 @@ class Fleet:
     def _follow_histories(self) -> None:
         while not self._closed.wait(STEP_S):
             with contextlib.suppress(SwitchbackError):
-                if (histories := self._read_histories()) != self.histories:
-                    self.histories = histories
+                if (records := self._read_histories()) != self.records:
+                    self.records = records
 
     def _size(self) -> int:
         return sum(staffing.nodes for staffing in self._staffing.values())
@@ -304,7 +304,7 @@ class Fleet:
             spool_dir=self._spool_dir if _unanswered(counts) else None,
             lost_nodes=sorted(lost_nodes, key=lambda node: node.at_us),
             by_cluster=dict(sorted(self.tally.by_cluster.items())),
-            accounts=report.accounts(self.tally, self.histories),
+            accounts=report.accounts(self.tally, self.records),
         )
 
 

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from switchback.clock import Interval
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.stamp import Stamp
 
 LATENCY_UNITS_PER_MS = 1 << 27
@@ -62,22 +62,22 @@ class Tally:
         self.by_cluster: Counter[str] = Counter()
         self.learned_late: set[str] = set()
         """Experiments that had begun before this tally heard of them."""
-        self._histories: dict[str, dict[str, History]] = {}
+        self._histories: dict[str, dict[str, ExperimentRecord]] = {}
         """By cluster, then by name."""
         self._placed_until_us = -1
         self._waiting: deque[list[tuple[str, Stamps, Interval, Sums]]] = deque([[]])
 
-    def learn(self, histories: Iterable[History]) -> None:
-        for history in histories:
-            news = all(history.name not in known for known in self._histories.values())
-            if news and history.experiment.start_us <= self._placed_until_us:
-                self.learned_late.add(history.name)
-            for cluster in history.clusters():
-                self._histories.setdefault(cluster, {})[history.name] = history
+    def learn(self, records: Iterable[ExperimentRecord]) -> None:
+        for record in records:
+            news = all(record.name not in known for known in self._histories.values())
+            if news and record.experiment.start_us <= self._placed_until_us:
+                self.learned_late.add(record.name)
+            for cluster in record.clusters():
+                self._histories.setdefault(cluster, {})[record.name] = record
 
     def next_edge_us(self, cluster: str, after_us: int) -> int | None:
-        histories = self._histories.get(cluster, {}).values()
-        return min((_window(h, after_us).end_us for h in histories if after_us < h.end_us), default=None)
+        records = self._histories.get(cluster, {}).values()
+        return min((_window(h, after_us).end_us for h in records if after_us < h.end_us), default=None)
 
     def add(
         self,
@@ -121,22 +121,22 @@ class Tally:
     def _place(self, cluster: str, stamps: Stamps, when: Interval, sums: Sums) -> None:
         self.by_cluster[cluster] += sums.measurements
         self._placed_until_us = max(self._placed_until_us, when.high_us)
-        for name, history in self._histories.get(cluster, {}).items():
+        for name, record in self._histories.get(cluster, {}).items():
             stamp = next((each for each in stamps if each.experiment == name), None)
-            block, kept, end_us = _window(history, when.low_us)
-            last = None if when.high_us < end_us else _window(history, when.high_us).block
+            block, kept, end_us = _window(record, when.low_us)
+            last = None if when.high_us < end_us else _window(record, when.high_us).block
             cell = Cell(cluster, name, block, kept, last, stamp)
             self.cells[cell] = self.cells.get(cell, Sums()).plus(sums)
 
 
-def _window(history: History, instant_us: int) -> _Window:
+def _window(record: ExperimentRecord, instant_us: int) -> _Window:
     """All the time before the start is block -1, and all after the end is the block after the last."""
-    grid = history.experiment
+    grid = record.experiment
     if (block := grid.block_at(instant_us)) < 0:
         return _Window(-1, False, grid.start_us)
-    if block >= history.blocks:
-        return _Window(history.blocks, False, 1 << 63)
-    experiment = history.version_at(block).experiment
+    if block >= record.blocks:
+        return _Window(record.blocks, False, 1 << 63)
+    experiment = record.version_at(block).experiment
     if instant_us < (kept_from_us := grid.start_of(block) + experiment.washout_us):
         return _Window(block, False, kept_from_us)
     if instant_us < (kept_to_us := grid.start_of(block + 1) - experiment.guard_us):

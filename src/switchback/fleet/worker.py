@@ -60,7 +60,7 @@ class Worker:
             await self._nodes.close_all()
         self._tally.turn(0)
         self._node_counts = self._nodes.counts()
-        diaries = self._nodes.witness.diaries if self._nodes.witness else []
+        diaries = self._nodes.recorder.diaries if self._nodes.recorder else []
         with contextlib.suppress(OSError):
             self._supervisor.send(Outcome(self._status(), self._tally, diaries, self._nodes.lost))
 
@@ -137,7 +137,7 @@ class Worker:
     def _obey(self, orders: Orders) -> None:
         self._start_s = orders.start_s
         self._end_at(orders.end_tick)
-        self._tally.learn(orders.histories or ())
+        self._tally.learn(orders.records or ())
         for lane in self._lanes:
             lane.staffing = orders.staffing[lane.cluster.name]
         for cache in self._caches:
@@ -162,7 +162,7 @@ class Worker:
             slowest_join_s=self._nodes.slowest_join_s,
             cpu_s=time.process_time() - self._cpu_before_s,
             loaded_until_s=max((lane.loaded_until_s for lane in self._lanes), default=0.0),
-            settled_us=self._nodes.witness.settled_us() if self._nodes.witness else 0,
+            settled_us=self._nodes.recorder.settled_us() if self._nodes.recorder else 0,
         )
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import ssl
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from http import HTTPStatus
 from typing import Self
@@ -14,6 +14,7 @@ from aiohttp.typedefs import StrOrURL
 from switchback.config import TLS_NAME
 from switchback.errors import DiskFullError, UnavailableError
 from switchback.http_client import NotSentError, RefusedError, authorization, excerpt
+from switchback.http_client.plain_posts import PlainPosts
 
 READ_BUFFER_BYTES = 4 << 20
 
@@ -29,12 +30,15 @@ class HttpClient:
         connect_timeout_s: float | None = None,
         silence_s: float | None = None,
         decompress: bool = True,
+        stretch: Callable[[], float] = lambda: 1,
     ) -> None:
+        """The time for connecting is multiplied by `stretch` in `post_plainly`."""
         self._tls = tls
         self._token = token
         self._decompress = decompress
         self._timeout = aiohttp.ClientTimeout(sock_connect=connect_timeout_s, sock_read=silence_s)
         self._session: aiohttp.ClientSession | None = None
+        self._plain = PlainPosts(tls, lambda: connect_timeout_s and connect_timeout_s * stretch())
 
     async def __aenter__(self) -> Self:
         return self
@@ -43,6 +47,7 @@ class HttpClient:
         await self.close()
 
     async def close(self) -> None:
+        self._plain.close()
         if session := self._session:
             self._session = None
             await session.close()
@@ -62,6 +67,12 @@ class HttpClient:
             async with asyncio.timeout(timeout_s):
                 method = method or ("GET" if body is None else "POST")
                 return await body_of(whom, await self.start(whom, method, url, body, query=query))
+
+    async def post_plainly(self, whom: str, url: str, body: bytes, timeout_s: float | None) -> bytes:
+        """As `call`, at a third of its cost, but with no token."""
+        with _failures(whom):
+            async with asyncio.timeout(timeout_s):
+                return _unless_refused(whom, *await self._plain.post(whom, url, body))
 
     async def start(
         self,
@@ -99,9 +110,12 @@ async def body_of(whom: str, response: aiohttp.ClientResponse) -> bytes:
     """Any status but 200 is UnavailableError."""
     with _failures(whom):
         async with response:
-            answer = await response.read()
-    if response.status != HTTPStatus.OK:
-        kind = DiskFullError if response.status == HTTPStatus.INSUFFICIENT_STORAGE else UnavailableError
+            return _unless_refused(whom, response.status, await response.read())
+
+
+def _unless_refused(whom: str, status: int, answer: bytes) -> bytes:
+    if status != HTTPStatus.OK:
+        kind = DiskFullError if status == HTTPStatus.INSUFFICIENT_STORAGE else UnavailableError
         raise kind(f"{whom} refused: {excerpt(answer)}")
     return answer
 

@@ -22,6 +22,7 @@
 #define TABLE_BUCKETS 2048
 #define TABLE_FROM_ROWS 256
 #define COUNT_SHIFT 37
+#define STRIDE_ROWS 256
 #define EACH_BYTE UINT64_C(0x0101010101010101)
 
 /* The values of one sign and exponent. */
@@ -87,10 +88,14 @@ static Py_ssize_t piece_at(const Sums *self, int64_t time_us) {
     return low;
 }
 
-static inline Octave *octave_of(Sums *self, Column *column, double value) {
-    uint64_t bits;
-    memcpy(&bits, &value, sizeof bits);
-    uint64_t top_bits = bits >> MANTISSA_BITS;
+static Piece *piece_of(Sums *self, Py_ssize_t index) {
+    if (!self->pieces[index]) {
+        self->pieces[index] = allocate(self, sizeof(Piece) + (size_t)PyBytes_GET_SIZE(self->widths) * sizeof(Column));
+    }
+    return self->pieces[index];
+}
+
+static inline Octave *octave_with(Sums *self, Column *column, uint64_t top_bits) {
     Octave **link = &column->chains[top_bits % CHAINS];
     while (*link && (*link)->top_bits != top_bits) {
         link = &(*link)->next;
@@ -99,6 +104,12 @@ static inline Octave *octave_of(Sums *self, Column *column, double value) {
         (*link)->top_bits = top_bits;
     }
     return *link;
+}
+
+static inline Octave *octave_of(Sums *self, Column *column, double value) {
+    uint64_t bits;
+    memcpy(&bits, &value, sizeof bits);
+    return octave_with(self, column, bits >> MANTISSA_BITS);
 }
 
 static inline bool add_value(Sums *self, Column *column, double value, uint32_t times) {
@@ -168,13 +179,15 @@ static bool add_bytes(Sums *self, Column *column, const uint8_t *at, const uint8
 static uint32_t count_ones(const uint8_t *bits, Py_ssize_t from, Py_ssize_t to) {
     uint32_t ones = 0;
     while (from < to) {
-        uint64_t word = bits[from / 8] >> from % 8 & 1;
-        if (from % 8 == 0 && to - from >= 64) {
+        Py_ssize_t taken = from % 8 == 0 && to - from >= 64 ? 64 : Py_MIN(8 - from % 8, to - from);
+        uint64_t word;
+        if (taken == 64) {
             memcpy(&word, bits + from / 8, sizeof word);
-            from += 63;
+        } else {
+            word = bits[from / 8] >> from % 8 & ((1u << taken) - 1);
         }
         ones += (uint32_t)__builtin_popcountll(word);
-        from++;
+        from += taken;
     }
     return ones;
 }
@@ -216,15 +229,26 @@ static bool add_by_table(Sums *self, Column *column, Codes codes, Py_ssize_t fro
         uint32_t code = start + ((uint32_t)high[row] << 8 | low[row]);
         table[code >> below] += UINT64_C(1) << COUNT_SHIFT | (code & mask);
     }
-    for (uint32_t bucket = 0; bucket < buckets; bucket++) {
-        if (table[bucket]) {
-            uint64_t first = codes.base - start + (bucket << below);
-            double value = value_of(first << codes.shift, width);
-            double unit = value_of((first + 1) << codes.shift, width) - value;
-            if (!add_value(self, column, value, (uint32_t)(table[bucket] >> COUNT_SHIFT))) {
+    for (uint32_t bucket = 0, taken; bucket < buckets; bucket += taken) { /* An octave at a time. */
+        uint64_t number = (codes.base >> below) + bucket, step = number % BUCKETS, rows = 0, units = 0;
+        taken = Py_MIN(BUCKETS - (uint32_t)step, buckets - bucket);
+        for (uint32_t at = 0; at < taken; at++) {
+            uint64_t count = table[bucket + at] >> COUNT_SHIFT;
+            rows += count;
+            units += (count * (step + at) << below) + table[bucket + at] % (UINT64_C(1) << COUNT_SHIFT);
+        }
+        if (rows) {
+            uint64_t lowest = (number - step) << below;
+            double value = value_of(lowest << codes.shift, width);
+            double unit = value_of((lowest + 1) << codes.shift, width) - value;
+            Octave *octave = octave_of(self, column, value);
+            if (!octave) {
                 return false;
             }
-            octave_of(self, column, value)->sums[0] += unit * (double)(table[bucket] % (UINT64_C(1) << COUNT_SHIFT));
+            for (uint32_t at = 0; at < taken; at++) {
+                octave->counts[step + at] += (uint32_t)(table[bucket + at] >> COUNT_SHIFT);
+            }
+            octave->sums[0] += value * (double)rows + unit * (double)units;
         }
     }
     return true;
@@ -270,14 +294,14 @@ static bool add_rows(Sums *self, Py_ssize_t index, const Codes *metrics, Py_ssiz
         return true;
     }
     Py_ssize_t columns = PyBytes_GET_SIZE(self->widths);
-    Piece **piece = &self->pieces[index];
-    if (!*piece && !(*piece = allocate(self, sizeof(Piece) + (size_t)columns * sizeof(Column)))) {
+    Piece *piece = piece_of(self, index);
+    if (!piece) {
         return false;
     }
-    (*piece)->rows += to - from;
+    piece->rows += to - from;
     for (Py_ssize_t number = 0; number < columns; number++) {
         int width = (int8_t)PyBytes_AS_STRING(self->widths)[number];
-        if (width > 0 && !add_column(self, &(*piece)->columns[number], metrics[number], from, to, width)) {
+        if (width > 0 && !add_column(self, &piece->columns[number], metrics[number], from, to, width)) {
             return false;
         }
     }
@@ -302,6 +326,26 @@ static bool find_columns(PyObject *data, Py_ssize_t offset, Py_ssize_t count, Py
         offset += size_bytes;
     }
     return true;
+}
+
+/* Whether no step between times can wrap around, so that their codes may be added up first. */
+static bool can_stride(const Codes *times) {
+    return times->code_bits <= 32 && times->base <= UINT32_MAX &&
+           times->base + (UINT64_C(1) << times->code_bits) - 1 <= (uint64_t)UINT32_MAX >> times->shift;
+}
+
+/* The sum of STRIDE_ROWS steps. */
+static uint64_t stride_at(const Codes *times, Py_ssize_t from) {
+    uint64_t codes = times->code_bits == 1 ? count_ones(times->planes, from, from + STRIDE_ROWS) : 0;
+    for (int plane = 0; plane < times->code_bits / 8; plane++) {
+        const uint8_t *bytes = times->planes + plane * times->count + from;
+        uint16_t sum = 0;
+        for (int row = 0; row < STRIDE_ROWS; row++) {
+            sum += bytes[row];
+        }
+        codes += (uint64_t)sum << 8 * plane;
+    }
+    return (times->base * STRIDE_ROWS + codes) << times->shift;
 }
 
 /* A group's times never decrease, so its rows in a piece are adjacent. They are read only if it is cut. */
@@ -330,6 +374,14 @@ static PyObject *Sums_add(Sums *self, PyObject *args) {
     for (Py_ssize_t piece = piece_at(self, origin_us); piece < last; piece++) {
         uint64_t cut_us = (uint64_t)cut_at(self, piece) - tick_at_us;
         Py_ssize_t from = row;
+        while (count - row > STRIDE_ROWS && can_stride(columns)) {
+            uint64_t later_us = since_tick_us + tick_us * stride_at(columns, row + 1);
+            if (later_us >= cut_us) {
+                break;
+            }
+            since_tick_us = later_us;
+            row += STRIDE_ROWS;
+        }
         while (since_tick_us < cut_us && row < count && ++row < count) {
             since_tick_us += (uint64_t)tick_us * (uint32_t)bits_at(columns, row, columns->code_bits);
         }
@@ -350,10 +402,13 @@ static bool append(PyObject *list, PyObject *item) {
     return done;
 }
 
-static bool put(PyObject *dict, PyObject *key, PyObject *value) {
-    bool done = key && value && PyDict_SetItem(dict, key, value) == 0;
+static bool add_count(PyObject *counts, PyObject *key, long long count) {
+    PyObject *before = key ? PyDict_GetItemWithError(counts, key) : NULL;
+    long long known = before ? PyLong_AsLongLong(before) : 0;
+    PyObject *sum = PyErr_Occurred() ? NULL : PyLong_FromUnsignedLongLong((uint64_t)known + (uint64_t)count);
+    bool done = sum && PyDict_SetItem(counts, key, sum) == 0;
     Py_XDECREF(key);
-    Py_XDECREF(value);
+    Py_XDECREF(sum);
     return done;
 }
 
@@ -365,26 +420,25 @@ static bool append_sums(PyObject *parts, const Octave *octave) {
     return sound;
 }
 
-static PyObject *summary_of(const Column *column, Py_ssize_t rows) {
-    PyObject *parts = PyList_New(0), *buckets = PyDict_New();
-    bool sound = parts && buckets;
-    Py_ssize_t valid = 0, zeros = 0;
+/* The histogram is added to `buckets`, unless that is None. */
+static PyObject *summary_of(const Column *column, Py_ssize_t rows, PyObject *buckets) {
+    PyObject *parts = PyList_New(0);
+    bool sound = parts;
+    Py_ssize_t valid = 0;
     for (int chain = 0; chain < CHAINS; chain++) {
         for (const Octave *octave = column->chains[chain]; octave; octave = octave->next) {
             sound = sound && append_sums(parts, octave);
             for (long step = 0; sound && step < BUCKETS; step++) {
                 long bucket = (long)octave->top_bits * BUCKETS + step;
-                long key = bucket < NEGATIVE ? bucket : NEGATIVE - bucket;
+                long key = bucket < NEGATIVE ? bucket : NEGATIVE - bucket; /* Both signs have key 0. */
                 Py_ssize_t count = octave->counts[step];
                 valid += count;
-                zeros += key ? 0 : count; /* Both signs have key 0. */
-                sound = !count || put(buckets, PyLong_FromLong(key), PyLong_FromSsize_t(key ? count : zeros));
+                sound = !count || buckets == Py_None || add_count(buckets, PyLong_FromLong(key), count);
             }
         }
     }
-    PyObject *summary = sound ? Py_BuildValue("nnOO", valid, rows - valid, parts, buckets) : NULL;
+    PyObject *summary = sound ? Py_BuildValue("nnO", valid, rows - valid, parts) : NULL;
     Py_XDECREF(parts);
-    Py_XDECREF(buckets);
     return summary;
 }
 
@@ -400,14 +454,70 @@ static PyObject *Sums_pieces(Sums *self, PyObject *Py_UNUSED(args)) {
 
 static PyObject *Sums_summary(Sums *self, PyObject *args) {
     Py_ssize_t index, column;
-    if (!PyArg_ParseTuple(args, "nn", &index, &column)) {
+    PyObject *buckets;
+    if (!PyArg_ParseTuple(args, "nnO", &index, &column, &buckets)) {
         return NULL;
+    }
+    if (buckets != Py_None && !PyDict_CheckExact(buckets)) {
+        return PyErr_Format(PyExc_TypeError, "a histogram is a dict");
     }
     if (index < 0 || index > cut_count(self) || !self->pieces[index] || column < 0 ||
         column >= PyBytes_GET_SIZE(self->widths) || (int8_t)PyBytes_AS_STRING(self->widths)[column] < 0) {
         return PyErr_Format(PyExc_ValueError, "that piece and column were not summed");
     }
-    return summary_of(&self->pieces[index]->columns[column], self->pieces[index]->rows);
+    return summary_of(&self->pieces[index]->columns[column], self->pieces[index]->rows, buckets);
+}
+
+static bool add_octaves(Sums *self, Column *into, const Column *column) {
+    for (int chain = 0; chain < CHAINS; chain++) {
+        for (const Octave *octave = column->chains[chain]; octave; octave = octave->next) {
+            Octave *sum = octave_with(self, into, octave->top_bits);
+            if (!sum) {
+                return false;
+            }
+            sum->sums[0] += octave->sums[0];
+            sum->sums[1] += octave->sums[1];
+            for (int step = 0; step < BUCKETS; step++) {
+                sum->counts[step] += octave->counts[step];
+            }
+        }
+    }
+    return true;
+}
+
+/* The pieces of `other` that begin in [from_us, to_us) go into the only piece of `self`. */
+static PyObject *Sums_gather(Sums *self, PyObject *args) {
+    Sums *other;
+    long long from_us, to_us;
+    if (!PyArg_ParseTuple(args, "O!LL", Py_TYPE(self), &other, &from_us, &to_us)) {
+        return NULL;
+    }
+    Py_ssize_t columns = PyBytes_GET_SIZE(self->widths);
+    if (other == self || cut_count(self) || columns != PyBytes_GET_SIZE(other->widths) || from_us < -LLONG_MAX ||
+        to_us < from_us) {
+        return PyErr_Format(PyExc_ValueError, "those sums cannot be gathered here");
+    }
+    for (Py_ssize_t index = piece_at(other, from_us - 1) + 1, last = piece_at(other, to_us - 1); index <= last; index++) {
+        const Piece *piece = other->pieces[index];
+        if (!piece) {
+            continue;
+        }
+        if (piece->rows > MOST_ROWS - self->rows) {
+            return PyErr_Format(PyExc_ValueError, "too many rows to sum exactly");
+        }
+        Piece *into = piece_of(self, 0);
+        if (!into) {
+            return NULL;
+        }
+        into->rows = self->rows += piece->rows;
+        for (Py_ssize_t number = 0; number < columns; number++) {
+            if ((int8_t)PyBytes_AS_STRING(self->widths)[number] > 0 &&
+                !add_octaves(self, &into->columns[number], &piece->columns[number])) {
+                return NULL;
+            }
+        }
+    }
+    return PyLong_FromSsize_t(self->rows);
 }
 
 /* Each value counts as its bucket's edge. That has so few bits that the sum is exact. */
@@ -498,6 +608,7 @@ static void Sums_dealloc(Sums *self) {
 PyMODINIT_FUNC PyInit__fold(void) {
     static PyMethodDef methods[] = {
         {"add", (PyCFunction)Sums_add, METH_VARARGS, NULL},
+        {"gather", (PyCFunction)Sums_gather, METH_VARARGS, NULL},
         {"pieces", (PyCFunction)Sums_pieces, METH_NOARGS, NULL},
         {"summary", (PyCFunction)Sums_summary, METH_VARARGS, NULL},
         {"total", (PyCFunction)Sums_total, METH_O, NULL},

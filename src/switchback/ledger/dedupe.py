@@ -1,7 +1,7 @@
 """What a shard remembers of each stream for ever: how far it has come, and which of its batches were late.
 
 A spool can turn up at any time, so neither is ever forgotten. But the ledger holds only the recent ones.
-The owner moves the rest to `storage.archive`, and the ledger keeps pointers to them that it never follows.
+The owner moves the rest to `log.archive`, and the ledger keeps pointers to them that it never follows.
 """
 
 import msgspec

@@ -1,27 +1,24 @@
-"""Folding measurements into the tallies of every experiment.
+"""Summing measurements by piece of time, once for all experiments.
 
 Cuts, such as the slice edges of all open blocks, divide time into pieces. A piece lies in one slice of each
 experiment, so its rows are summed once however many experiments there are. That is done in C as each batch
-arrives, while its planes are in the processor's cache. The sums are handed to the tallies only when someone
-needs those. They are exact, so when that happens makes no difference to the result.
+arrives, while its planes are in the processor's cache. `ledger.untallied` hands the sums on to the tallies.
 """
 
 from array import array
-from bisect import bisect_right
-from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
 from switchback.ledger._fold import Sums
 from switchback.ledger.columns import Asked, Run
-from switchback.ledger.tally import ExcludedTally, MetricTally, OutlastingMetric, Tally, outlasted_its_block
+from switchback.ledger.long_requests import LongRuns
 from switchback.ledger.values import MAX_MAGNITUDE, Summary, add_parts
-from switchback.schedule.plan import KEPT
-from switchback.wire.batch import WIDTH_BYTES, Unrecorded
+from switchback.wire.batch import WIDTH_BYTES
 from switchback.wire.labels import MARK
 from switchback.wire.limits import MAX_METRICS
-from switchback.wire.stamp import Stamp
+from switchback.wire.stamp import Stamp, by_experiment
 
 _MOST_BYTES = 2 << 20
 _MOST_ROWS = 1 << 25
@@ -62,90 +59,98 @@ def add_total(totals: RunningTotals, name: str, count: int, parts: Iterable[floa
 
 
 class Piece(NamedTuple):
-    """The rows between two cuts that have the same stamps and metrics."""
+    """Rows from one span of time that have the same metrics."""
 
     from_us: int
     rows: int
-    stamps: tuple[Stamp, ...]
     metrics: tuple[str, ...]
     sums: Sums
     number: int
-    is_counted: bool
-    asked: Asked
 
     def summary(self, metric: str) -> Summary:
-        return Summary(*self.sums.summary(self.number, self.metrics.index(metric)))
+        buckets: dict[int, int] = {}
+        return Summary(*self.sums.summary(self.number, self.metrics.index(metric), buckets), buckets)
+
+    def summary_into(self, metric: str, buckets: dict[int, int] | None) -> Summary:
+        """It has no histogram. That is added to `buckets`, which is quicker."""
+        return Summary(*self.sums.summary(self.number, self.metrics.index(metric), buckets), {})
 
 
-class _OpenBlocks:
-    """Tallies by time. After an outage there can be thousands."""
+@dataclass(slots=True)
+class Folded:
+    """The rows of a fold that have the same stamps and metrics, and that streams say the same of."""
 
-    def __init__(self, tallies: Sequence[Tally]) -> None:
-        self.count = len(tallies)
-        by_experiment: dict[str, list[Tally]] = {}
-        for tally in sorted(tallies, key=lambda tally: tally.plan.start_us):
-            by_experiment.setdefault(tally.plan.experiment, []).append(tally)
-        self._runs = [([tally.plan.start_us for tally in its], its) for its in by_experiment.values()]
-        self._edges_us: dict[int, list[int]] = {}
+    stamps: Mapping[str, Stamp]
+    metrics: tuple[str, ...]
+    is_counted: bool
+    asked: Asked
+    sums: Sums
+    first_us: int
+    last_us: int
+    long_runs: LongRuns = field(default_factory=LongRuns)
 
-    def holding(self, time_us: int) -> Iterator[tuple[Tally, int]]:
-        """Each with its slice."""
-        for starts_us, tallies in self._runs:
-            if (at := bisect_right(starts_us, time_us)) and time_us < (tally := tallies[at - 1]).plan.end_us:
-                if (edges_us := self._edges_us.get(id(tally))) is None:
-                    edges_us = self._edges_us[id(tally)] = tally.plan.edges_us()
-                yield tally, bisect_right(edges_us, time_us) - 1
+
+def gather(alike: Sequence[Folded], summed: Collection[str], from_us: int, to_us: int) -> Piece:
+    """Their rows in that half-open span, as one piece. Its ends must be cuts of them all."""
+    metrics, rows = alike[0].metrics, 0
+    sums = Sums(array("b", [1 if name in summed else -1 for name in metrics]).tobytes(), b"", MAX_MAGNITUDE)
+    for each in alike:
+        if each.first_us < to_us and from_us <= each.last_us:
+            rows = sums.gather(each.sums, from_us, to_us)
+    return Piece(from_us, rows, metrics, sums, 0)
 
 
 class Fold:
     """Only the values of `metrics` are summed, or all with None. Rows before the first cut are left out."""
 
     def __init__(self, cuts_us: Iterable[int], metrics: Collection[str] | None) -> None:
+        self._metrics = metrics
+        self._sums: dict[_Shape, Folded] = {}
+        self._size_bytes = self._rows = 0
+        self.cut_at(cuts_us)
+
+    def cut_at(self, cuts_us: Iterable[int]) -> None:
+        """In place of its cuts so far. It must hold no rows."""
         self._cuts_us = sorted(set(cuts_us))
         self._packed_cuts = array("q", self._cuts_us).tobytes()
-        self._metrics = metrics
-        self._sums: dict[_Shape, Sums] = {}
-        self._unrecorded = Counter[tuple[str, int]]()
-        self._size_bytes = self._rows = 0
-        self._open = _OpenBlocks(())
-
-    @classmethod
-    def for_tallies(cls, tallies: Sequence[Tally]) -> "Fold":
-        """It sums every metric, since the harm watch must know what was usual for experiments yet to come."""
-        edges_us = (edge for tally in tallies for edge in tally.plan.edges_us())
-        openings_us = (tally.plan.start_us + OPENING_US for tally in tallies if tally.plan.block == 0)
-        return cls([*edges_us, *openings_us], None)
-
-    @property
-    def is_empty(self) -> bool:
-        return not (self._sums or self._unrecorded)
 
     def add(self, run: Run) -> bool:
         """Return whether it is full, and must be drained before it takes more."""
-        group = run.group
+        group, first_us, last_us = run.group, run.first_us, run.last_us
         shape = run.stamps, group.metrics, group.types, run.is_counted, run.asked
-        if (sums := self._sums.get(shape)) is None:
+        if (folded := self._sums.get(shape)) is None:
             columns = zip(group.metrics, group.types, strict=True)
             summed = group.metrics if self._metrics is None else self._metrics
             widths = [WIDTH_BYTES[letter] * (1 if name in summed else -1) for name, letter in columns]
-            sums = self._sums[shape] = Sums(array("b", widths).tobytes(), self._packed_cuts, MAX_MAGNITUDE)
-            names = (
-                len(group.stamps)
-                + len(group.metrics)
-                + (len(run.asked) if isinstance(run.asked, tuple) else 0)
-            )
+            sums = Sums(array("b", widths).tobytes(), self._packed_cuts, MAX_MAGNITUDE)
+            stamps = by_experiment(shape[0])
+            folded = Folded(stamps, group.metrics, run.is_counted, run.asked, sums, first_us, last_us)
+            self._sums[shape] = folded
+            asked = run.asked if isinstance(run.asked, tuple) else ()
+            names = len(group.stamps) + len(group.metrics) + len(asked)
             self._size_bytes += _SHAPE_BYTES + names * _NAME_BYTES + len(self._packed_cuts)
-        self._size_bytes += sums.add(
-            run.planes, run.offset, group.count, run.origin_us, run.last_us, group.columns, group.tick_us
+        self._size_bytes += folded.sums.add(
+            run.planes, run.offset, group.count, run.origin_us, last_us, group.columns, group.tick_us
         )
+        if first_us < folded.first_us:
+            folded.first_us = first_us
+        if last_us > folded.last_us:
+            folded.last_us = last_us
+        if long := group.long_requests:
+            shift_us = run.origin_us - group.first_us
+            folded.long_runs.add(first_us, last_us, long.began_us + shift_us, long.longest_us)
+            self._size_bytes += _NAME_BYTES
         self._rows += group.count
         return self._size_bytes > _MOST_BYTES or self._rows > _MOST_ROWS
 
-    def add_unrecorded(self, changes: Iterable[Unrecorded]) -> bool:
-        """Return whether it is full."""
-        for each in changes:
-            self._unrecorded[each.experiment, each.block] += each.change
-        return len(self._unrecorded) * _NAME_BYTES > _MOST_BYTES
+    @property
+    def held(self) -> Collection[Folded]:
+        return self._sums.values()
+
+    def take(self) -> Collection[Folded]:
+        """All that it holds. That counts towards its being full until it is drained."""
+        held, self._sums = self._sums, {}
+        return held.values()
 
     def added_to(self, totals: RunningTotals, needed: Collection[str]) -> RunningTotals:
         """Those totals plus what it holds. It builds no histogram, and changes nothing.
@@ -153,7 +158,7 @@ class Fold:
         Metrics that are not `needed` are added while there is room.
         """
         added = dict(totals)
-        for (_, metrics, *_), sums in self._sums.items():
+        for metrics, sums in ((each.metrics, each.sums) for each in self.held):
             rows = sum(rows for number, rows in sums.pieces() if number)
             for column, name in enumerate(metrics):
                 if (
@@ -173,56 +178,11 @@ class Fold:
         own = {tuple(name for name in metrics if not name.startswith(MARK)) for _, metrics, *_ in self._sums}
         return kinds.union(sorted(own - kinds)[: _MOST_KINDS - len(kinds)])
 
-    def drain(self) -> Iterator[Piece]:
-        held, self._sums = self._sums, {}
+    def drain(self) -> list[Piece]:
         self._size_bytes = self._rows = 0
-        for (stamps, metrics, _, is_counted, asked), sums in held.items():
-            for number, rows in sums.pieces():
-                if number:
-                    from_us = self._cuts_us[number - 1]
-                    yield Piece(from_us, rows, stamps, metrics, sums, number, is_counted, asked)
-
-    def drain_into(self, tallies: Sequence[Tally], openings: Mapping[int, RunningTotals]) -> int:
-        """It must have been made for these tallies, or for more. `openings` are by an experiment's start.
-
-        Return how many counts and sums it has added to.
-        """
-        added = 0
-        if self._open.count != len(tallies):
-            self._open = _OpenBlocks(tallies)
-        unrecorded, self._unrecorded = self._unrecorded, Counter()
-        for tally in tallies if unrecorded else ():
-            tally.unrecorded += unrecorded[tally.plan.place]
-        for piece in self.drain():
-            for start_us, opening in openings.items():
-                if start_us <= piece.from_us < start_us + OPENING_US:
-                    for metric in (name for name in piece.metrics if not name.startswith(MARK)):
-                        summary = piece.summary(metric)
-                        add_total(opening, metric, summary.valid, summary.parts)
-            stamps = {stamp.experiment: stamp for stamp in piece.stamps}
-            targets: dict[str, list[tuple[MetricTally | ExcludedTally | OutlastingMetric, int]]] = {}
-            for tally, slice_index in self._open.holding(piece.from_us):
-                plan, added = tally.plan, added + 1
-                stamp, outlasting = stamps.get(plan.experiment), None
-                confirmed = tally.count(slice_index, stamp, piece.rows)
-                tally.recorded += piece.rows * piece.is_counted
-                if stamp and outlasted_its_block(stamp, plan):
-                    outlasting = tally.outlasting_under(stamp.arm)
-                    outlasting.count += piece.rows
-                metrics = sorted({*plan.metrics}.intersection(piece.metrics))
-                if confirmed and KEPT.start <= slice_index < KEPT.stop and tally.format > 5:
-                    tally.count_asks(metrics, piece.asked, piece.rows)
-                for metric in metrics:
-                    target = tally.metric(metric) if confirmed else tally.excluded_metric(metric)
-                    targets.setdefault(metric, []).append((target, slice_index))
-                    if outlasting:
-                        targets[metric].append((outlasting.metric(metric), slice_index))
-                if confirmed:
-                    for metric, key in plan.label_keys(piece.metrics):
-                        targets[metric].append((tally.metric(key), slice_index))
-            for metric, bound_for in targets.items():
-                summary = piece.summary(metric)
-                for metric_tally, slice_index in bound_for:
-                    metric_tally.add(slice_index, summary)
-                added += len(bound_for)
-        return added
+        return [
+            Piece(self._cuts_us[number - 1], rows, each.metrics, each.sums, number)
+            for each in self.take()
+            for number, rows in each.sums.pieces()
+            if number
+        ]

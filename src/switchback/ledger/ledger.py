@@ -20,13 +20,13 @@ from typing import Literal
 import msgspec
 
 from switchback.errors import FormatError
-from switchback.ledger import appliers, calls, deaths, gaps, late_answers, long_requests, sealing, sources
+from switchback.ledger import appliers, calls, deaths, gaps, late_answers, queries, sealing, sources
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
-from switchback.ledger.fold import FIRST_MINUTES_US, Fold, Kinds, RunningTotals
+from switchback.ledger.fold import Kinds, RunningTotals
 from switchback.ledger.merge import SealPart, merge
 from switchback.ledger.old_batches import as_read_in
-from switchback.ledger.payload import unpack_payload
+from switchback.ledger.payload import read_batch, unpack_payload
 from switchback.ledger.records import (
     RESTORE,
     AnswersArchived,
@@ -57,17 +57,18 @@ from switchback.ledger.records import (
 from switchback.ledger.refold import withdraw
 from switchback.ledger.rewind import rewind
 from switchback.ledger.roster import RosterEntry
-from switchback.ledger.seal import LATEST_FORMAT, Doubt, Missing, MissingReason, Report, Seal
+from switchback.ledger.seal import LATEST_FORMAT, Missing, MissingReason, Report, Seal, UnconfirmedSpan
 from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.ledger.totals import add_minutes
+from switchback.ledger.untallied import Untallied
 from switchback.schedule.plan import BlockPlan
 from switchback.spans import union
-from switchback.wire.batch import Batch, OwnSuspension, checksum_of, decode_batch
+from switchback.wire.batch import Batch, OwnSuspension, checksum_of
 from switchback.wire.frames import decode
 from switchback.wire.vouch import Vouch
 
-_SUM_BYTES, _TALLY_BYTES = 256, 16
+_TALLY_BYTES = 16
 _state_decoder = msgspec.msgpack.Decoder(State)
 
 
@@ -77,19 +78,14 @@ class Ledger:
         self.late_bytes = sum(answer_bytes(answer) for answers in state.late.values() for answer in answers)
         self.last_read: dict[str, set[str]] = {}
         """For `status`: by experiment, the metrics that had a value in the last block that it closed."""
-        self.work_bytes = 0
-        """What its open blocks have cost it, in the bytes of batches that take as long. It only grows."""
+        self._visits_bytes = 0
         self.greeted: dict[str, int] = {}
         """How often each stream has registered since its last batch, or since the shard last resumed."""
         self.is_too_old: dict[str, bool] = {}
         """By stream that reads series, once it has sent a batch. For grants, and in no checkpoint."""
         self._is_unlogged = is_unlogged
         """Its log is empty or of the old rules, so nothing there says which format it has."""
-        self._folding: Fold | None = None
-        """What the tallies do not hold yet. Made when it is needed, as its cuts change with each block."""
-        self._drained: RunningTotals = {}
-        self._kinds: Kinds = frozenset()
-        self._openings: dict[int, RunningTotals] = {}
+        self._untallied = Untallied()
         self.own_suspensions: dict[str, OwnSuspension] = {}
         """By experiment, the latest that a stream has told of. For the harm watch, and in no checkpoint."""
 
@@ -106,8 +102,13 @@ class Ledger:
         """Whether its next step must begin with an `Upgrade` to the latest format."""
         return self._is_unlogged or self.state.format < LATEST_FORMAT
 
+    @property
+    def work_bytes(self) -> int:
+        """What its open blocks have cost it, in the bytes of batches that take as long. It only grows."""
+        return self._visits_bytes + self._untallied.work_bytes
+
     def checkpoint(self) -> bytes:
-        self._fold()
+        self.tallies()
         return msgspec.msgpack.encode(self.state)
 
     def replay(self, step: Step) -> list[Report]:
@@ -122,7 +123,7 @@ class Ledger:
     def apply(self, record: Record) -> list[Report]:
         match record:
             case Deliver():
-                batch = decode_batch(record.batch)
+                batch = read_batch(record.batch)
                 return self.deliver(record, batch, unpack_payload(batch))
             case Sealed() | PartMerged() if self.state.is_split:
                 self.state.parts.remove(self.part(record.experiment, record.block))
@@ -180,8 +181,8 @@ class Ledger:
         progress = state.progress[batch.stream]
         shift_us = shift_of(batch, record.shift_us)
         runs = runs_of(batch, planes, shift_us, state.at_us, record, stream.watermark_us)
-        self.work_bytes += len(state.tallies) * _TALLY_BYTES
-        if not record.courier:
+        self._visits_bytes += len(state.tallies) * _TALLY_BYTES
+        if not record.is_forwarder:
             self._hear(stream)
             self.greeted.pop(batch.stream, None)
         if record.place:
@@ -216,10 +217,7 @@ class Ledger:
                 if stream.role == "cache" and not (batch.cache and batch.cache.driver):
                     state.callbacks.stop_expecting(batch.stream)
         self._take_source_or_target(record, batch)
-        if (folding := self._folding) is None:
-            folding = self._folding = Fold.for_tallies(state.tallies)
-        if batch.unrecorded and folding.add_unrecorded(batch.unrecorded):
-            self._fold()
+        self._untallied.add(runs, batch, state.tallies)
         late = state.restored_us is not None
         for run in runs:
             first_us = run.first_us
@@ -228,8 +226,6 @@ class Ledger:
                 stream.born_us = first_us
             if run.last_us > stream.latest_us:
                 stream.latest_us = run.last_us
-            if folding.add(run):
-                self._fold()
         stream.report = batch.cache.node if batch.cache else None
         self._take_node_report(record, batch, runs, shift_us)
         if stream.latest_us > state.latest_us:
@@ -242,7 +238,7 @@ class Ledger:
         """The blocks that may seal now, in order. `queued` are streams with batches not yet applied."""
         return sealing.due(self.state, queued)
 
-    def doubts(self, plan: BlockPlan) -> tuple[Doubt, ...]:
+    def doubts(self, plan: BlockPlan) -> tuple[UnconfirmedSpan, ...]:
         """The spans of an open block in which a target or a callback was not confirmed on its arm."""
         state = self.state
         of_apps = state.measured_apps.unconfirmed(plan, state.roster.streams, is_split=state.is_split)
@@ -254,32 +250,27 @@ class Ledger:
 
     def tallies(self) -> list[Tally]:
         """Every open block's, with every measurement so far."""
-        self._fold()
+        self._untallied.give_to_all(self.state.tallies)
         return self.state.tallies
 
     def tally(self, experiment: str, block: int) -> Tally:
         """An open block's, with every measurement so far."""
-        self._fold()
         for tally in self.state.tallies:
             if (tally.plan.experiment, tally.plan.block) == (experiment, block):
+                self._untallied.give_to(tally)
                 return tally
         raise KeyError(f"block {block} of {experiment} is not open")
 
     def running_totals(self) -> RunningTotals:
         """Of what this object has taken for open blocks, whatever the stamp. No checkpoint holds them."""
-        needed = {metric for tally in self.state.tallies for metric in tally.plan.metrics}
-        return self._folding.added_to(self._drained, needed) if self._folding else self._drained
+        return self._untallied.running_totals()
 
     def kinds(self) -> Kinds:
-        return self._folding.kinds_with(self._kinds) if self._folding else self._kinds
+        return self._untallied.kinds()
 
     def openings(self) -> dict[int, RunningTotals]:
         """By start, the totals of the first moment of each experiment that has only just begun."""
-        since_us = self.state.at_us - FIRST_MINUTES_US
-        self._openings = {start_us: its for start_us, its in self._openings.items() if start_us > since_us}
-        if self._openings:
-            self._fold()
-        return self._openings
+        return self._untallied.openings(self.state.at_us)
 
     def seal(self, experiment: str, block: int) -> Seal:
         """`apply`, for a cluster's only shard, whose owner needs the seal in order to write its record."""
@@ -302,13 +293,14 @@ class Ledger:
         (gone, unlisted_gone), doubts = state.roster.gone_before(plan), self.doubts(plan)
         applied, self.last_read[experiment] = self._applied(tally), tally.read_metrics()
         causes, units = state.targets.causes_in(plan), sources.units_in(state, plan)
+        names = sources.names_in(state, plan)
         appliers.note(tally, state.roster.streams.values())
         deaths.note_coverage(tally, state.roster.streams)
         self._forget_block(plan)
         state.sealed.add(experiment, block, plan.end_us - plan.start_us, plan.start_us, plan.end_us)
         self._forget()
         return SealPart(
-            state.end, tally, members, missing, gone, doubts, {}, unlisted_gone, applied, causes, units
+            state.end, tally, members, missing, gone, doubts, {}, unlisted_gone, applied, causes, units, names
         ).abridged()
 
     def _drop(self, dropped: Dropped) -> None:
@@ -318,7 +310,6 @@ class Ledger:
         tally = self.tally(*name)
         state.tallies.remove(tally)
         self._forget_block(tally.plan)
-        self._folding = None
         self._forget()
 
     def _narrow(self, split: Split) -> None:
@@ -334,12 +325,6 @@ class Ledger:
                 self.late_bytes -= sum(map(answer_bytes, state.late.pop(key, ())))
         roster.gone = {key: gone for key, gone in roster.gone.items() if state.holds(key, gone.role)}
         state.callbacks.narrow(lambda key: state.holds(key, "app"))
-
-    def _fold(self) -> None:
-        if self._folding is not None and not self._folding.is_empty:
-            self._drained, self._kinds = self.running_totals(), self.kinds()
-            sums = self._folding.drain_into(self.state.tallies, self._openings)
-            self.work_bytes += sums * _SUM_BYTES + len(self.state.tallies) * _TALLY_BYTES
 
     def _forget(self) -> None:
         state = self.state
@@ -368,7 +353,9 @@ class Ledger:
 
     def _take_source_or_target(self, record: Deliver, batch: Batch) -> None:
         state, stream = self.state, self.state.roster.streams[batch.stream]
-        if stream.role == "source" and stream.ended_us is None:
+        if stream.query:
+            queries.take(state, batch, is_forwarded=record.is_forwarder)
+        elif stream.role == "source" and stream.ended_us is None:
             sources.claim(state, batch.stream)
         if (report := batch.cache) is not None and report.source:
             sources.take(state, batch.stream, report.source)
@@ -379,7 +366,6 @@ class Ledger:
 
     def _take_node_report(self, record: Deliver, batch: Batch, runs: list[Run], shift_us: int) -> None:
         state, stream = self.state, self.state.roster.streams[batch.stream]
-        long_requests.note(state.tallies, runs, shift_us)
         if (report := batch.cache) is None:
             return
         calls.name_if_forgotten(state, batch, runs, shift_us)
@@ -398,8 +384,7 @@ class Ledger:
 
     def _open(self, plan: BlockPlan) -> None:
         state = self.state
-        self._fold()
-        self._folding = None
+        self._untallied.open(plan, state.at_us)
         tally = Tally(plan, state.held_until_worked_us, format=state.format)
         if plan.start_us <= state.latest_us:
             # Only a `create` that stalled past its own start gets here. The seal says what it could not see.
@@ -408,8 +393,6 @@ class Ledger:
             )
         state.tallies.append(tally)
         state.opened[plan.experiment] = plan.block
-        if plan.block == 0:
-            self.openings().setdefault(plan.start_us, {})
 
     def _hear(self, stream: RosterEntry) -> None:
         state = self.state
@@ -423,7 +406,8 @@ class Ledger:
             join.stream,
             RosterEntry(join.node, join.role, join.born_us, join.born_us, join.born_us, state.worked_us),
         )
-        if join.courier:
+        queries.join(stream)
+        if join.is_forwarder:
             stream.ended_us = stream.born_us
             return
         mark.closed, stream.ended_us = False, None
@@ -442,21 +426,25 @@ class Ledger:
         mark.gone_us = None
         if join.role == "agent":
             state.targets.enrol(join.node, state.roster.streams[join.stream].born_us)
-        if join.role == "source":
-            sources.claim(state, join.stream)
-        else:
+        if join.role != "source":
             sources.take_back(state, join.stream)
+        elif not state.roster.streams[join.stream].query:
+            sources.claim(state, join.stream)
 
     def _release(self, stream_id: str) -> None:
         """The stream has ended."""
+        queries.release(self.state, stream_id)
         sources.release(self.state, stream_id)
         self.state.callbacks.end(stream_id, self.state.open_plans(), self.state.at_us)
 
     def _leave(self, leave: Leave) -> None:
         state = self.state
         stream = state.roster.streams[leave.stream]
+        if stream.query and queries.close(state, leave.stream):
+            state.progress[leave.stream].closed = True
+            return
         sealing.note_report(state, stream, inf)
-        lost_until_us = min(leave.lost_until_us or 0, state.at_us)
+        lost_until_us = 0 if stream.query else min(leave.lost_until_us or 0, state.at_us)
         state.roster.add_gap(leave.stream, stream.watermark_us, lost_until_us, "lost")
         stream.ended_us = max(stream.watermark_us, stream.latest_us, lost_until_us)
         self._release(leave.stream)

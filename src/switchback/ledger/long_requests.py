@@ -10,37 +10,75 @@ Doubts are known only when the block closes. Until then its tally keeps a bound 
 of the block, on the confirmed requests that ended there. Each shard lengthens the doubts for its own rows.
 """
 
-from collections.abc import Iterable, Sequence
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import cached_property
 from itertools import groupby
 from operator import attrgetter
 
-from switchback.ledger.columns import Run
-from switchback.ledger.seal import Doubt
-from switchback.ledger.tally import Reach, Tally, exclusion
+from msgspec.structs import astuple
+
+from switchback.ledger.seal import UnconfirmedSpan
+from switchback.ledger.tally import Reach, Tally
 from switchback.spans import union
-from switchback.wire.stamp import Stamp, stamp_for
 
 _PARTS = 32
 
 
-def note(tallies: Sequence[Tally], runs: Iterable[Run], shift_us: int) -> None:
-    by_stamps: dict[tuple[Stamp, ...], list[Run]] = {}
-    for run in runs:
-        if run.group.long_requests:
-            by_stamps.setdefault(run.stamps, []).append(run)
-    for stamps, alike in by_stamps.items():
-        blocks = {stamp.block for stamp in stamps}
-        for tally in tallies:
-            plan = tally.plan
-            if plan.block in blocks and not exclusion(stamp_for(plan.experiment, stamps), plan):
-                _add(
-                    tally,
-                    (run for run in alike if not {*plan.metrics}.isdisjoint(run.group.metrics)),
-                    shift_us,
-                )
+class LongRuns:
+    """Runs that have long requests, and the same stamps. None may be added once a tally has had them."""
+
+    def __init__(self) -> None:
+        self._runs: list[tuple[int, int, int, int]] = []
+
+    def add(self, first_us: int, last_us: int, began_us: int, longest_us: int) -> None:
+        self._runs.append((last_us, first_us, began_us, longest_us))
+
+    @cached_property
+    def _whole(self) -> tuple[int, int, int, int] | None:
+        """The soonest end of any, and then the fields of one `Reach` for them all."""
+        if not self._runs:
+            return None
+        lasts_us, _, starts_us, lengths_us = zip(*self._runs, strict=True)
+        return min(lasts_us), min(starts_us), max(lengths_us), max(lasts_us)
+
+    @cached_property
+    def _columns(self) -> list[tuple[int, ...]]:
+        return list(zip(*sorted(self._runs), strict=True))
+
+    @staticmethod
+    def give(some: Iterable["LongRuns"], tally: Tally) -> None:
+        """A run counts in the part where it ends. Those that end after the block are a part of their own."""
+        start_us, end_us = tally.plan.start_us, tally.plan.end_us
+        by_part: defaultdict[int, list[tuple[int, ...]]] = defaultdict(list)
+        for each in some:
+            if whole := each._whole:
+                part = (whole[0] - start_us) * _PARTS // (end_us - start_us)
+                if 0 <= part < _PARTS and part == (whole[3] - start_us) * _PARTS // (end_us - start_us):
+                    by_part[part].append(whole[1:])
+                else:
+                    each._divide(start_us, end_us, by_part)
+        for part, reaches in by_part.items():
+            if known := tally.long_requests.get(part):
+                reaches.append(astuple(known))
+            starts_us, lengths_us, lasts_us = zip(*reaches, strict=True)
+            tally.long_requests[part] = Reach(min(starts_us), max(lengths_us), max(lasts_us))
+
+    def _divide(self, start_us: int, end_us: int, by_part: defaultdict[int, list[tuple[int, ...]]]) -> None:
+        lasts_us, _, starts_us, lengths_us = self._columns
+        first, ended = bisect_left(lasts_us, start_us), bisect_left(lasts_us, end_us)
+        while first < ended:
+            part = (lasts_us[first] - start_us) * _PARTS // (end_us - start_us)
+            end = bisect_left(lasts_us, start_us - (start_us - end_us) * (part + 1) // _PARTS)
+            by_part[part].append((min(starts_us[first:end]), max(lengths_us[first:end]), lasts_us[end - 1]))
+            first = end
+        for last_us, first_us, began_us, longest_us in self._runs if ended < len(lasts_us) else ():
+            if first_us < end_us <= last_us:
+                by_part[_PARTS].append((began_us, longest_us, last_us))
 
 
-def lengthened(doubts: tuple[Doubt, ...], tally: Tally) -> tuple[Doubt, ...]:
+def lengthened(doubts: tuple[UnconfirmedSpan, ...], tally: Tally) -> tuple[UnconfirmedSpan, ...]:
     """Like `doubts`, they are by cache, and then in order of time."""
     if not tally.long_requests:
         return doubts
@@ -51,21 +89,7 @@ def lengthened(doubts: tuple[Doubt, ...], tally: Tally) -> tuple[Doubt, ...]:
         return max([to_us, *ends_us])
 
     return tuple(
-        Doubt(cache, *span)
+        UnconfirmedSpan(cache, *span)
         for cache, own in groupby(doubts, attrgetter("cache"))
         for span in union((each.from_us, end_of(each.to_us)) for each in own)
     )
-
-
-def _add(tally: Tally, runs: Iterable[Run], shift_us: int) -> None:
-    start_us, end_us = tally.plan.start_us, tally.plan.end_us
-    for run in runs:
-        if (long := run.group.long_requests) and run.first_us < end_us and start_us <= run.last_us:
-            part = min(_PARTS, (run.last_us - start_us) * _PARTS // (end_us - start_us))
-            began_us = long.began_us + shift_us
-            known = tally.long_requests.get(part) or Reach(began_us, 0, 0)
-            tally.long_requests[part] = Reach(
-                min(known.began_us, began_us),
-                max(known.longest_us, long.longest_us),
-                max(known.ended_us, run.last_us),
-            )

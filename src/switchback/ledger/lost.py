@@ -16,7 +16,7 @@ from switchback.ledger.records import RESTORE, Lost, Mark, Record, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT
 from switchback.ledger.state import State
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.spans import minus
 
 
@@ -33,13 +33,13 @@ def first_unsealed(ledger: Ledger, experiment: str) -> int:
     return min(closed, default=first_open(ledger, experiment))
 
 
-def records_due(state: State, histories: Iterable[History]) -> list[Lost]:
+def records_due(state: State, records: Iterable[ExperimentRecord]) -> list[Lost]:
     """For the gaps that the ledger does not know of yet."""
     return [
-        Lost(history.name, *span)
-        for history in histories
-        for span in history.gaps_in(state.cluster)
-        if not history.loss and minus((span,), state.lost_blocks.get(history.name, ()))
+        Lost(record.name, *span)
+        for record in records
+        for span in record.gaps_in(state.cluster)
+        if not record.loss and minus((span,), state.lost_blocks.get(record.name, ()))
     ]
 
 
@@ -59,13 +59,15 @@ def catch_up(ledger: Ledger, sealed: Iterable[BlockPlan]) -> None:
     state.parts[:] = [part for part in state.parts if part.plan.place not in places]
 
 
-def with_jumps_noted(histories: Iterable[History], ledgers: Iterable[Ledger], now_us: int) -> list[History]:
+def with_jumps_noted(
+    records: Iterable[ExperimentRecord], ledgers: Iterable[Ledger], now_us: int
+) -> list[ExperimentRecord]:
     """A restore is later than its backup, so seals that lie ahead show a jump back. 0.4.0 noted none."""
     ahead = (ledger.state for ledger in ledgers if rewind.is_due(ledger.state, now_us))
     names = {name for state in ahead for name in rewind.would_forget(state, now_us)}
     return [
         replace(each, repeated_from_us=each.repeated_from_us or now_us) if each.name in names else each
-        for each in histories
+        for each in records
     ]
 
 
@@ -76,24 +78,24 @@ def farewells(ledger: Ledger) -> list[Record]:
     return [Upgrade(LATEST_FORMAT), *marks]
 
 
-def lose(ledger: Ledger, histories: Iterable[History]) -> None:
+def lose(ledger: Ledger, records: Iterable[ExperimentRecord]) -> None:
     """Drop the open blocks, and open no more of these experiments, which the restore has ended.
 
     No record does this, so a checkpoint must follow.
     """
     ledger.checkpoint()  # Folds whatever still waits for these tallies.
     state = ledger.state
-    for history in histories:
-        grid = history.experiment
-        if history.loss and state.cluster in history.loss.first_blocks:
-            state.lost_from.setdefault(history.name, history.loss.first_blocks[state.cluster])
-        for version, blocks in history.spans(first := first_open(ledger, history.name)):
+    for record in records:
+        grid = record.experiment
+        if record.loss and state.cluster in record.loss.first_blocks:
+            state.lost_from.setdefault(record.name, record.loss.first_blocks[state.cluster])
+        for version, blocks in record.spans(first := first_open(ledger, record.name)):
             if state.cluster in version.experiment.weights:
-                state.lost_from.setdefault(history.name, first)
+                state.lost_from.setdefault(record.name, first)
                 start_us, end_us = grid.start_of(blocks.start), min(grid.start_of(blocks.stop), state.at_us)
                 if start_us < end_us:
-                    state.sealed.add(history.name, blocks.start, grid.block_us, start_us, end_us)
-        state.opened[history.name] = history.blocks - 1
+                    state.sealed.add(record.name, blocks.start, grid.block_us, start_us, end_us)
+        state.opened[record.name] = record.blocks - 1
     for tally in state.tallies:
         state.forget_block(tally.plan)
     state.tallies.clear()

@@ -13,10 +13,20 @@ import msgspec
 from switchback.ledger import roster
 from switchback.ledger.long_requests import lengthened
 from switchback.ledger.old_seals import in_its_format
-from switchback.ledger.seal import SERVING_ROLES, Doubt, Explained, Gone, Member, Missing, Seal, ShardDoubt
+from switchback.ledger.seal import (
+    SERVING_ROLES,
+    Explained,
+    Gone,
+    Member,
+    Missing,
+    Seal,
+    ShardUnconfirmedSpan,
+    UnconfirmedSpan,
+)
 from switchback.ledger.shards import END, FIRST
 from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
+from switchback.wire.series import NameUse, added_up
 
 MAX_LISTED = 2000
 """A seal of more streams lists the agents and those that it names as missing, and counts the rest."""
@@ -31,7 +41,7 @@ class SealPart(msgspec.Struct, frozen=True, array_like=True):
     roster: list[Member]
     missing: list[Missing]
     gone: list[Gone]
-    doubts: tuple[Doubt, ...]
+    doubts: tuple[UnconfirmedSpan, ...]
     """Only the first part has them. Each part's long requests have yet to lengthen them."""
     left_out: dict[str, int] = {}
     """By role, how many streams that reported everything are not in `roster`."""
@@ -39,6 +49,7 @@ class SealPart(msgspec.Struct, frozen=True, array_like=True):
     applied: tuple[str, ...] | None = None
     causes: tuple[Explained, ...] = ()
     units: tuple[tuple[str, str], ...] = ()
+    names: tuple[NameUse, ...] = ()
 
     @property
     def plan(self) -> BlockPlan:
@@ -82,6 +93,7 @@ def merge(cluster: str, sealed_us: int, parts: Sequence[SealPart]) -> Seal:
         applied=part.applied,
         causes=part.causes,
         units=part.units,
+        names=part.names,
         unlisted_gone=part.unlisted_gone + len(part.gone) - len(gone),
     )
     return in_its_format(seal, [*part.missing, *filter(None, [part.tally.unscheduled])])
@@ -92,13 +104,13 @@ def all_applied(of_shards: Sequence[Sequence[str] | None]) -> tuple[str, ...] | 
     return None if None in of_shards else tuple(sorted({name for some in of_shards for name in some or ()}))
 
 
-def _shard_doubts(parts: Sequence[SealPart]) -> Iterator[ShardDoubt]:
+def _shard_doubts(parts: Sequence[SealPart]) -> Iterator[ShardUnconfirmedSpan]:
     start, doubts = FIRST, parts[0].doubts
     shared = set(doubts)
     for part in parts:
         for doubt in lengthened(doubts, part.tally):
             if doubt not in shared:
-                yield ShardDoubt(doubt.cache, doubt.from_us, doubt.to_us, start)
+                yield ShardUnconfirmedSpan(doubt.cache, doubt.from_us, doubt.to_us, start)
         start = part.end
 
 
@@ -124,4 +136,5 @@ def _joined(parts: Sequence[SealPart]) -> SealPart:
         applied=all_applied([part.applied for part in parts]),
         causes=first.causes,
         units=tuple(sorted({each for part in parts for each in part.units})),
+        names=added_up(each for part in parts for each in part.names),
     )

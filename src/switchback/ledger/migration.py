@@ -7,6 +7,7 @@ result as a checkpoint with its first step, so no later owner of that shard runs
 
 import msgspec
 
+from switchback import formats
 from switchback.ledger.callbacks import Callback, Callbacks
 from switchback.ledger.frozen.ledger import OldLedger
 from switchback.ledger.frozen.state import decode_state, empty_state
@@ -20,7 +21,7 @@ from switchback.wire.frames import decode
 from switchback.wire.rounding import TICK_US
 from switchback.wire.source_names import identity_of
 
-LAST_FROZEN_FORMAT = 4
+LAST_FROZEN_FORMAT = formats.LAST_FROZEN_LEDGER
 
 
 class _Start(msgspec.Struct, array_like=True):

@@ -10,19 +10,20 @@ from msgspec import Struct, structs
 from msgspec.structs import replace
 
 from switchback.ledger.seal import Format
-from switchback.wire.batch import Batch, Death, Dropped
+from switchback.wire.batch import Batch, Death, Dropped, Group
 from switchback.wire.series import SourceReport, SourceState
 from switchback.wire.vouch import CacheAnswer, CacheReport, CacheState
 
 _FIRST_READ_IN: dict[type[Struct], dict[str, Format]] = {
-    Batch: {"suspensions": 7, "clients": 7},
+    Batch: {"suspensions": 7, "clients": 7, "unrecorded_each": 7},
     Death: {"is_inherited": 7},
     Dropped: {"node": 7},
-    CacheAnswer: {"converges_us": 7, "warning": 7},
+    Group: {"long_requests": 4},
+    CacheAnswer: {"converges_us": 7, "warning": 7, "identity": 7},
     CacheReport: {"serving": 7},
-    CacheState: {"returned_as": 6, "overwritten": 7, "rollback_us": 7},
+    CacheState: {"returned_as": 6, "overwritten": 7, "rollback_us": 7, "sharing": 7},
     SourceReport: {"vanished": 7},
-    SourceState: {"lacks": 6, "central": 7},
+    SourceState: {"lacks": 6, "central": 7, "names": 7},
 }
 _DEFAULTS = {kind: {field.name: field.default for field in structs.fields(kind)} for kind in _FIRST_READ_IN}
 
@@ -42,4 +43,5 @@ def as_read_in(format: Format, batch: Batch) -> Batch:
                 report, source=replace(known(source), state=source.state and known(source.state))
             )
     deaths = batch.deaths and tuple(map(known, batch.deaths))
-    return replace(known(batch), dropped=tuple(map(known, batch.dropped)), deaths=deaths, cache=report)
+    dropped, groups = tuple(map(known, batch.dropped)), tuple(map(known, batch.groups))
+    return replace(known(batch), dropped=dropped, groups=groups, deaths=deaths, cache=report)

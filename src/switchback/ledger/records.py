@@ -28,7 +28,7 @@ class Join(_Record, frozen=True, tag=3):
     node: str
     role: str
     born_us: int
-    courier: bool = False
+    is_forwarder: bool = False
     """A copy of its spool has batches to deliver. The stream is listed as ended, and is not waited for."""
     recalled: DedupeMark | None = None
     """Its mark, if that had moved to the archive."""
@@ -44,7 +44,7 @@ class Deliver(_Record, frozen=True, tag=4):
     batch: bytes
     shift_us: int
     after_gap: bool
-    courier: bool = False
+    is_forwarder: bool = False
     """It came from a copy of the stream's spool, so it is no sign of life."""
     clock_in_doubt: bool = False
     held_back_us: int = 0

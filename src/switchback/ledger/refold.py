@@ -15,7 +15,7 @@ from switchback.ledger.columns import runs_of, shift_of
 from switchback.ledger.fold import Fold
 from switchback.ledger.payload import unpack_payload
 from switchback.ledger.records import Deliver, Withdraw
-from switchback.ledger.seal import CACHE_UNCONFIRMED, Doubt
+from switchback.ledger.seal import CACHE_UNCONFIRMED, UnconfirmedSpan
 from switchback.ledger.tally import MetricTally, Tally, exclusion
 from switchback.ledger.values import Summary, add_parts
 from switchback.schedule.plan import SLICES, BlockPlan
@@ -24,12 +24,12 @@ from switchback.wire.batch import decode_batch
 from switchback.wire.stamp import stamp_for
 
 
-def doubt_edges_us(doubts: Iterable[Doubt]) -> list[int]:
+def doubt_edges_us(doubts: Iterable[UnconfirmedSpan]) -> list[int]:
     """Ascending. A time is in doubt if an odd number of these are at or before it."""
     return [edge for span in union((doubt.from_us, doubt.to_us) for doubt in doubts) for edge in span]
 
 
-def slices_reached(plan: BlockPlan, doubts: Iterable[Doubt]) -> int:
+def slices_reached(plan: BlockPlan, doubts: Iterable[UnconfirmedSpan]) -> int:
     """How many of the block's slices, from the first, it takes to hold every doubt."""
     return bisect_left(plan.edges_us(), max(doubt.to_us for doubt in doubts))
 
@@ -37,7 +37,7 @@ def slices_reached(plan: BlockPlan, doubts: Iterable[Doubt]) -> int:
 class Refold:
     """Feed it the batches that the log has between the block's opening and its sealing."""
 
-    def __init__(self, plan: BlockPlan, doubts: tuple[Doubt, ...]) -> None:
+    def __init__(self, plan: BlockPlan, doubts: tuple[UnconfirmedSpan, ...]) -> None:
         self.seen = 0
         """Confirmed measurements in the slices reached. Once the tally has no more, the search is over."""
         self._plan = plan

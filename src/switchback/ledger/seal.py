@@ -1,17 +1,19 @@
 """What a shard publishes: seals, and notes on what came after them."""
 
-from typing import Literal
+from typing import Literal, TypeAlias
 
 import msgspec
 from blake3 import blake3
 
+from switchback import formats
 from switchback.schedule.plan import KEPT, BlockPlan
-from switchback.wire.series import Vanishing
+from switchback.wire.queries import PREFIX
+from switchback.wire.series import NameUse, Vanishing
 from switchback.wire.stamp import Arm
 
-Format = Literal[1, 2, 3, 4, 5, 6, 7]
+Format: TypeAlias = formats.Ledger
 """Which rules a ledger follows, and which fields its seals have."""
-LATEST_FORMAT: Format = 7
+LATEST_FORMAT: Format = formats.LEDGER
 
 
 class MetricSummary(msgspec.Struct, frozen=True, array_like=True):
@@ -45,6 +47,10 @@ class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stream: str
     node: str
     role: str
+
+    @property
+    def is_query(self) -> bool:
+        return self.role == "source" and self.node.startswith(PREFIX)
 
 
 MissingReason = Literal["silent", "operator", "dropped", "lost", "unscheduled", "unread", "uncertain"]
@@ -84,7 +90,7 @@ _FORMAT_2_FIELDS = 16
 _FORMAT_4_FIELDS = 19
 
 
-class Doubt(msgspec.Struct, frozen=True, array_like=True):
+class UnconfirmedSpan(msgspec.Struct, frozen=True, array_like=True):
     """A span of the block in which a cache that cannot stamp its replies was not confirmed on its arm."""
 
     cache: str
@@ -92,7 +98,7 @@ class Doubt(msgspec.Struct, frozen=True, array_like=True):
     to_us: int
 
 
-class ShardDoubt(Doubt, frozen=True):
+class ShardUnconfirmedSpan(UnconfirmedSpan, frozen=True):
     """A doubt as one shard of a split cluster lengthened it. It holds only for that shard's measurements."""
 
     shard: str
@@ -194,7 +200,7 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     """Measurements by reason, then by slice. The reasons are the labels of `Status`, `no_stamp`, `retry`, and
     `wrong_stamp` for a stamp that claims confirmation but disagrees with the schedule."""
     metrics: dict[str, MetricSummary]
-    doubts: tuple[Doubt, ...] = ()
+    doubts: tuple[UnconfirmedSpan, ...] = ()
     """A measurement that finished in one, and has no other reason, is excluded as `cache_unconfirmed`."""
     format: Format = 1
     """Format 1 has none of the fields from here on."""
@@ -211,7 +217,7 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     """How many more streams were gone, for which `gone` had no room. Format 2 did not count them."""
     applied: tuple[str, ...] | None = None
     """The only settings that anything applied, or None if it may be any. No part of the digest."""
-    shard_doubts: tuple[ShardDoubt, ...] = ()
+    shard_doubts: tuple[ShardUnconfirmedSpan, ...] = ()
     """Digested if there are any."""
     deaths: Deaths | None = None
     """None if they were not measured. Format 4 has none of the fields from here on.
@@ -235,8 +241,10 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     vanished: Vanished | None = None
     central: int = 0
     """How many of its streams read a central store, whose requests have no stamps of their own."""
+    names: tuple[NameUse, ...] = ()
+    """What its sources said of the names that its metrics are made of."""
 
-    def doubts_in(self, shard: str) -> tuple[Doubt, ...]:
+    def doubts_in(self, shard: str) -> tuple[UnconfirmedSpan, ...]:
         return (*self.doubts, *(each for each in self.shard_doubts if each.shard == shard))
 
     @property
@@ -245,8 +253,9 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
 
     def serving(self) -> set[str]:
         """The listed streams that share the cluster's requests: its apps and sources, or else all."""
-        apps = {member.stream for member in self.roster if member.role in SERVING_ROLES}
-        return apps or {member.stream for member in self.roster}
+        members = [member for member in self.roster if not member.is_query]
+        apps = {member.stream for member in members if member.role in SERVING_ROLES}
+        return apps or {member.stream for member in members}
 
     @property
     def counts(self) -> dict[str, int]:

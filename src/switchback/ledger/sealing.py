@@ -24,6 +24,7 @@ the last `blind_us` any stream's silence, since a door may have kept it from the
 from collections import Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
 from math import inf
+from operator import attrgetter
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
@@ -34,7 +35,7 @@ from switchback.ledger.state import State
 from switchback.schedule.experiment import DEFAULT_MISSING_AFTER_US, Experiment
 from switchback.schedule.implied import IMPLIED
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.timing import (
     BATCH_INTERVAL_US,
     LONGEST_REQUEST_US,
@@ -74,7 +75,7 @@ def due(
             answers[key] = any(awaited(state, plan, queued, blind_us))
         return answers[key]
 
-    for tally in list(state.tallies):
+    for tally in [each for each in state.tallies if each.plan.end_us <= state.at_us]:
         plan = tally.plan
         if (
             plan.experiment in stuck
@@ -108,7 +109,7 @@ def waiting(state: State) -> Iterator[Waiting]:
             yield Waiting(tally.plan, list(awaited(state, tally.plan)))
 
 
-def unscheduled(state: State, histories: Mapping[str, History]) -> list[Dropped]:
+def unscheduled(state: State, records: Mapping[str, ExperimentRecord]) -> list[Dropped]:
     """The blocks that one of several shards must give up, since the others may never open them.
 
     A halt is dated before it commits. If it commits late, it ends its experiment before blocks that a shard
@@ -117,7 +118,7 @@ def unscheduled(state: State, histories: Mapping[str, History]) -> list[Dropped]
     return [
         Dropped(plan.experiment, plan.block)
         for plan in state.unsealed()
-        if (history := histories.get(plan.experiment)) and plan.block >= history.blocks
+        if (record := records.get(plan.experiment)) and plan.block >= record.blocks
     ]
 
 
@@ -143,6 +144,9 @@ def open_until_us(state: State, summaries: int) -> int | None:
 
     An implied guardrail takes no room while no open block has it.
     """
+    plans = state.open_plans()
+    if sum([plan.summaries() if plan.labels else len(plan.metrics) for plan in plans]) <= summaries:
+        return None
     absent = [name for name in IMPLIED if not any(name in tally.metrics for tally in state.tallies)]
     for tally in sorted(state.tallies, key=lambda tally: tally.plan.end_us):
         if (summaries := summaries - tally.plan.summaries(without=absent)) < 0:
@@ -156,14 +160,17 @@ def next_step_us(state: State, transit_us: int) -> int | None:
     Reports are expected `transit_us` after they are cut. For a while, steps then follow that far apart if
     one is still awaited, since each moment that it lies untaken delays the seal.
     """
-    times_us: list[int] = []
-    for tally in state.tallies:
+    next_us: int | None = None
+    for tally in sorted(state.tallies, key=attrgetter("plan.end_us")):
+        if next_us and next_us <= tally.plan.end_us:
+            break
         held_us = state.at_us + tally.held_until_worked_us - state.worked_us
         expected_us = _reported_us(tally.plan) + transit_us
         if expected_us <= state.at_us < expected_us + AWAY_US and any(awaited(state, tally.plan)):
             expected_us = state.at_us + transit_us
-        times_us += expected_us, max(held_us, _soonest_us(state, tally.plan))
-    return min((time_us for time_us in times_us if time_us > state.at_us), default=None)
+        times_us = next_us or 0, expected_us, max(held_us, _soonest_us(state, tally.plan))
+        next_us = min((time_us for time_us in times_us if time_us > state.at_us), default=None)
+    return next_us
 
 
 def note_resumed(state: State) -> None:

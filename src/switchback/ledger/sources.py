@@ -23,7 +23,15 @@ from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.batch import Batch
-from switchback.wire.series import UNTIL_READ_US, SourceReport, SourceState, Vanishing, is_same_start
+from switchback.wire.series import (
+    UNTIL_READ_US,
+    NameUse,
+    SourceReport,
+    SourceState,
+    Vanishing,
+    added_up,
+    is_same_start,
+)
 from switchback.wire.source_names import identity_of
 
 
@@ -51,6 +59,14 @@ def _left_by(agent: str) -> str:
 
 def _left(state: State) -> list[RosterEntry]:
     return [each for each in state.roster.streams.values() if each.left_by]
+
+
+def close_left(state: State, name: str) -> bool:
+    """The source has an owner again. Return whether it was named missing until now."""
+    _close(
+        state, left := [each for each in _left(state) if name in (identity_of(each.node), _server_of(each))]
+    )
+    return bool(left)
 
 
 def _close(state: State, streams: list[RosterEntry]) -> None:
@@ -85,7 +101,7 @@ def _claim(state: State, stream_id: str, name: str) -> None:
     roster = state.roster
     last = roster.owners.get(name)
     if last is None or (last.stream != stream_id and last.ended_us is not None):
-        _close(state, [each for each in _left(state) if name in (identity_of(each.node), _server_of(each))])
+        close_left(state, name)
     if last is None:
         from_us = state.open_from_us - OWNER_KEPT_US
         roster.owners[name] = Owner(stream_id, max(from_us, state.restored_us or 0), None)
@@ -168,6 +184,11 @@ def units_in(state: State, plan: BlockPlan) -> tuple[tuple[str, str], ...]:
     return tuple(sorted({pair for each in sources for pair in each.units if pair[0] in plan.metrics}))
 
 
+def names_in(state: State, plan: BlockPlan) -> tuple[NameUse, ...]:
+    sources = (each.source for each in state.roster.streams.values() if each.source and each.lived_in(plan))
+    return added_up(use for each in sources for use in each.names if use.metric in plan.metrics)
+
+
 def uncertain_in(state: State, plan: BlockPlan) -> list[Missing]:
     """The ports that were away, and the sources whose values cannot be added up."""
     found = list(state.ports.missing_in(plan))
@@ -215,7 +236,7 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
     for span in report.stood_by if reads_another_process(state, stream) else ():
         roster.add_uncertain(stream_id, msgspec.structs.replace(span, to_us=min(span.to_us, state.at_us)))
     if agent:
-        _leave_open(state, stream_id, agent)
+        leave_open(state, stream_id, agent)
     for tally in state.tallies:
         if tally.plan.start_us <= report.time_us < tally.plan.end_us:
             state.targets.note_interval(tally.plan, report.interval_us)
@@ -231,7 +252,7 @@ def _note_vanished(tally: Tally, told: Iterable[Vanishing]) -> None:
         tally.vanished = Vanished(len(its), its).plus(tally.vanished)
 
 
-def _leave_open(state: State, stream_id: str, agent: str) -> None:
+def leave_open(state: State, stream_id: str, agent: str) -> None:
     """A last report may be delivered only after the next agent, or the next owner, has begun."""
     roster, stream = state.roster, state.roster.streams[stream_id]
     owner, left_us = roster.owners.get(identity_of(stream.node)), stream.watermark_us

@@ -15,7 +15,7 @@ from operator import attrgetter
 import msgspec
 
 from switchback.ledger.holders import ADVICE, Clash, Holder, clash_in, duplicate_of
-from switchback.ledger.seal import Doubt, Explained
+from switchback.ledger.seal import Explained, UnconfirmedSpan
 from switchback.schedule.plan import BlockPlan
 from switchback.spans import Span, Spans, union
 from switchback.wire.rounding import TICK_US
@@ -188,17 +188,17 @@ class Targets(msgspec.Struct, array_like=True):
 
     def doubts(
         self, plan: BlockPlan, of_callbacks: Spans = (), before_format_7: bool = False
-    ) -> tuple[Doubt, ...]:
+    ) -> tuple[UnconfirmedSpan, ...]:
         """By target, then in order of time. Before format 7, those outside the kept window reached in."""
         doubts = tuple(self._doubts(plan)) if self.known else ()
         doubts += tuple(
-            Doubt(CALLBACKS, max(plan.start_us, from_us - from_us % self.tick_us), to_us)
+            UnconfirmedSpan(CALLBACKS, max(plan.start_us, from_us - from_us % self.tick_us), to_us)
             for from_us, to_us in of_callbacks
         )
         if not (self.longest_interval_us.get(block_key(plan)) or self.longest_reach_us.get(block_key(plan))):
             return doubts
         return tuple(
-            Doubt(name, *span)
+            UnconfirmedSpan(name, *span)
             for name, own in groupby(doubts, attrgetter("cache"))
             for span in union(self._widened(each, plan, before_format_7) for each in own)
         )
@@ -215,7 +215,7 @@ class Targets(msgspec.Struct, array_like=True):
         if left_us is not None and left_us < plan.end_us:
             yield Explained(name, max(left_us, plan.start_us), plan.end_us, UNREACHED)
 
-    def _widened(self, doubt: Doubt, plan: BlockPlan, before_format_7: bool) -> Span:
+    def _widened(self, doubt: UnconfirmedSpan, plan: BlockPlan, before_format_7: bool) -> Span:
         """Every flip has a doubt on both sides, which must cost the kept window nothing."""
         kept_from_us = plan.start_us + plan.washout_us
         kept_end_us = plan.end_us if before_format_7 else plan.end_us - plan.guard_us
@@ -263,7 +263,7 @@ class Targets(msgspec.Struct, array_like=True):
             others = self.known.setdefault(OTHERS, Target(target.since_us))
             others.since_us, others.retired_us = min(others.since_us, target.since_us), None
 
-    def _doubts(self, plan: BlockPlan) -> Iterator[Doubt]:
+    def _doubts(self, plan: BlockPlan) -> Iterator[UnconfirmedSpan]:
         for name, target in sorted(self.known.items()):
             if (plan.experiment, plan.version) in target.unaffected:
                 continue
@@ -271,7 +271,7 @@ class Targets(msgspec.Struct, array_like=True):
             end_us = plan.end_us if target.retired_us is None else min(plan.end_us, target.retired_us)
             for sure_from_us, sure_to_us in [*target.vouched.get(block_key(plan), ()), (end_us, end_us)]:
                 if from_us < (to_us := min(sure_from_us, end_us)):
-                    yield Doubt(name, max(plan.start_us, from_us - from_us % self.tick_us), to_us)
+                    yield UnconfirmedSpan(name, max(plan.start_us, from_us - from_us % self.tick_us), to_us)
                 from_us = max(from_us, sure_to_us)
 
 

@@ -53,6 +53,16 @@ Minutes = dict[int, Minute]
 """By the number of minutes since 1970."""
 
 
+class HeldTotals(msgspec.Struct, frozen=True, array_like=True):
+    """What a shard's owner knows, so that nobody need read its checkpoint and its raw tail."""
+
+    minutes: Minutes
+    reported_before_us: int
+    """Only the links of reports from before this have totals that `minutes` lacks."""
+    in_blocks_from_us: int | None
+    """No later measurement was outside every block. None if no block is running."""
+
+
 def add_minutes(minutes: Minutes, more: Minutes) -> None:
     for number, other in more.items():
         minute = minutes.setdefault(number, Minute())
@@ -70,14 +80,11 @@ def are_due(minutes: Minutes, now_us: int) -> bool:
 
 
 class Outside:
-    """Folds what a step at `at_us` takes outside `blocks_us`, which has every block that has begun."""
+    """Folds what a step takes outside `blocks_us`, which has every block that has begun."""
 
-    def __init__(self, blocks_us: Iterable[Span], at_us: int) -> None:
+    def __init__(self, blocks_us: Iterable[Span]) -> None:
         self.latest_us = 0
         self._blocks_us = union(blocks_us)[::-1]
-        running = self._blocks_us and self._blocks_us[0][0] <= at_us < self._blocks_us[0][1]
-        self.none_from_us = self._blocks_us[0][0] if running else math.inf
-        """No row from this time on is outside, which is all that most batches need to know."""
         self._folds: dict[tuple[int, int], Fold] = {}
         self._minutes: Minutes = {}
         self._sums: set[tuple[int, int, tuple[str, ...]]] = set()
@@ -122,6 +129,6 @@ class Outside:
                 for name in piece.metrics:
                     if name.startswith(MARK):
                         continue
-                    summary = piece.summary(name)
+                    summary = piece.summary_into(name, None)
                     minute.add(name, summary.valid, summary.parts)
         return self._minutes

@@ -13,10 +13,10 @@ Pages never change. A pointer is an encoded `Ref`, which the ledger keeps withou
 import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Iterable, Mapping
-from typing import Literal
 
 import msgspec
 
+from switchback import formats
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark
 from switchback.segments.store import Ref, SegmentStore
 from switchback.wire.frames import decode
@@ -26,7 +26,7 @@ PAGE_MARKS = 1024
 
 
 class MarkPage(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1] = 1
+    format: formats.MarkPage = 1
     marks: dict[str, msgspec.Raw] = {}
     children: dict[str, bytes] = {}
 
@@ -37,7 +37,7 @@ class StreamAnswers(msgspec.Struct, frozen=True, array_like=True):
 
 
 class AnswerPage(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1]
+    format: formats.AnswerPage
     previous: bytes | None
     streams: dict[str, msgspec.Raw]
 

@@ -25,6 +25,7 @@ import msgspec
 import zstandard
 from blake3 import blake3
 
+from switchback import formats
 from switchback.errors import UnavailableError
 from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.late import SealedTime
@@ -48,7 +49,7 @@ PACK_REPORTS_FROM_BYTES = 8 << 10
 HEADS = "shards/"
 SPLITS = "splits/"
 """Each shard but a cluster's first has an empty key here, so that they can be listed without their heads."""
-FORMAT: Literal[2] = 2
+FORMAT: Literal[2] = formats.LOG_HEAD
 CHAPTER_SEGMENTS = 64
 CHAPTER_BYTES = 12 << 20
 """A checkpoint is taken after either, which bounds what a new owner must replay."""
@@ -71,7 +72,7 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Head(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1, 2] = FORMAT
+    format: formats.LogHead = FORMAT
     """An earlier release cannot claim a log that a later one has claimed."""
     epoch: int = 0
     owner: str = ""
@@ -108,7 +109,7 @@ class HeadNote(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
-    format: Literal[1, 2]
+    format: formats.Segment
     cluster: str
     epoch: int
     previous: Ref | None
@@ -121,7 +122,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 class Chapter(msgspec.Struct, frozen=True, array_like=True):
     """An index of the segments between two checkpoints, oldest first."""
 
-    format: Literal[1]
+    format: formats.Chapter
     previous: Checkpoint | None
     segments: list[Ref]
     """Empty only where a split begins a log."""
@@ -140,7 +141,7 @@ class Chapter(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Reports(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
-    format: Literal[1, 2, 3]
+    format: formats.Reports
     previous: Ref | None
     reports: list[Report]
     totals: Minutes = {}
@@ -151,12 +152,12 @@ class Reports(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 
 
 class SealParts(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1]
+    format: formats.SealParts
     parts: list[SealPart]
 
 
 class Retired(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1]
+    format: formats.RetiredShard
     previous: Ref | None
     volumes: Sequence[bytes]
 
@@ -536,10 +537,15 @@ class LogWriter:
         return Move(head, puts)
 
     def committed(self, head: Head, revision: int, at_us: int) -> None:
+        self.advance(head, at_us)
+        self.revision = revision
+
+    def advance(self, head: Head, at_us: int) -> None:
+        """The next draft follows this head. It must not be stored until the head is committed."""
         assert head.tail is not None
         if head.checkpoint != self.head.checkpoint:
             self._chapter, self._in_parts = [], []
         self._chapter.append(head.tail)
         self._in_parts += [head.tail] * self._draft_in_parts
         self._chapter_at_us = max(self._chapter_at_us, at_us)
-        self.head, self.revision = head, revision
+        self.head = head

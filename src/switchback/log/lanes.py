@@ -15,7 +15,7 @@ from switchback.clock import SECOND_US
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.rules import KEEP_RAW_RANGE_US
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.store import Lane
 from switchback.timing import seal_delay_us
 
@@ -34,21 +34,25 @@ def is_overdue(plan: BlockPlan, now_us: int) -> bool:
 
 
 def step_lane(
-    unsealed: Sequence[BlockPlan], histories: Mapping[str, History], now_us: int, also_s: Iterable[int] = ()
+    unsealed: Sequence[BlockPlan],
+    records: Mapping[str, ExperimentRecord],
+    now_us: int,
+    also_s: Iterable[int] = (),
 ) -> Lane:
     """The longest retention wins. `also_s` are more of them, as `keep_s_of` gives them."""
     keeps_s = [
-        keep_s_of(histories[name].versions[version - 1].experiment) if name in histories else 0
+        keep_s_of(records[name].versions[version - 1].experiment) if name in records else 0
         for name, version in {(plan.experiment, plan.version) for plan in unsealed}
     ] or [0]
     keeps_s += also_s
-    return Lane(max(keeps_s), 0 in keeps_s, any(is_overdue(plan, now_us) for plan in unsealed))
+    ended = [plan for plan in unsealed if plan.end_us < now_us]
+    return Lane(max(keeps_s), 0 in keeps_s, any(is_overdue(plan, now_us) for plan in ended))
 
 
 def chapter_lane(
-    cluster: str, histories: Iterable[History], apart: bool = False, also_s: Iterable[int] = ()
+    cluster: str, records: Iterable[ExperimentRecord], apart: bool = False, also_s: Iterable[int] = ()
 ) -> Lane:
-    experiments = (version.experiment for history in histories for version in history.versions)
+    experiments = (version.experiment for record in records for version in record.versions)
     keeps_s = (keep_s_of(each) for each in experiments if cluster in each.weights)
     return Lane(max([0, *also_s, *keeps_s]), True, apart)
 
@@ -62,12 +66,12 @@ class LateLanes:
     def keeps_s(self, worked_us: int) -> list[int]:
         return [keep_s for keep_s, asked_us in self._asked_us.items() if worked_us - asked_us < _LATE_LANE_US]
 
-    def admit(self, lane: Lane, late_for: Iterable[History], from_us: int, worked_us: int) -> bool:
+    def admit(self, lane: Lane, late_for: Iterable[ExperimentRecord], from_us: int, worked_us: int) -> bool:
         """Whether that lane is kept for long enough, for rows of these experiments from that time on."""
         keeps_s = {
             keep_s_of(version.experiment)
-            for history in late_for
-            for version, _ in history.spans(history.experiment.block_at(from_us))
+            for record in late_for
+            for version, _ in record.spans(record.experiment.block_at(from_us))
         }
         self._asked_us |= dict.fromkeys(keeps_s, worked_us)
         return all(keep_s <= lane.keep_s if keep_s else lane.or_install for keep_s in keeps_s)

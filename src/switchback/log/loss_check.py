@@ -12,10 +12,10 @@ import logging
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from typing import Literal
 
 import msgspec
 
+from switchback import formats
 from switchback.errors import FormatError, UnavailableError
 from switchback.log.chain import HEADS, decode_head
 from switchback.log.named import Disks, Found, Summary, find_lost
@@ -42,7 +42,7 @@ log = logging.getLogger(__name__)
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1] = 1
+    format: formats.LossCheck = 1
     revision: int = 0
     """At which the heads were read. The disks were asked after that."""
     lost_bytes: int = 0

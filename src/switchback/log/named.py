@@ -13,11 +13,11 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from typing import Literal, NamedTuple, Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
-from switchback import spans
+from switchback import formats, spans
 from switchback.errors import UnavailableError
 from switchback.log.chain import Head, seal_part_refs
 from switchback.log.reach import LostLinkError, leaves
@@ -50,7 +50,7 @@ class Summary(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Page(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1]
+    format: formats.NamedPage
     previous: Ref | None
     packs: dict[str, Spans]
 

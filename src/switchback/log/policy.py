@@ -6,11 +6,11 @@ monotonic clock. Fleet time can leap with a wrong wall clock, and so never makes
 
 from bisect import bisect_right
 from operator import attrgetter
-from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
+from switchback import formats
 from switchback.clock import SECOND_US
 from switchback.segments import pack as packs
 from switchback.segments.expiry import Expiry
@@ -51,7 +51,7 @@ class RetentionPeriod(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Policy(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1] = 1
+    format: formats.RetentionPolicy = 1
     keep_us: int | None = None
     periods: tuple[RetentionPeriod, ...] = (RetentionPeriod(0, 0, 0),)
     """Oldest first. The first is no later than any that has not expired in every lane."""

@@ -87,6 +87,15 @@ class Link:
             else:
                 yield Encoded(decode(_names, start.third, "note"), start.cluster, None, bytes(report))
 
+    def by_experiment(self) -> dict[str, bytes]:
+        """For each, a link with only its reports and no totals. The one under "" has none."""
+        reports: dict[str, list[msgspec.Raw]] = {"": []}
+        for each in self.encoded():
+            reports.setdefault(each.experiment, []).append(msgspec.Raw(each.data))
+        return {
+            name: msgspec.msgpack.encode(_Undecoded(1, self.previous, its)) for name, its in reports.items()
+        }
+
     def encoded_seal(self, experiment: str, block: int) -> Encoded:
         self._seals = self._seals or {(each.experiment, each.block): each for each in self.encoded()}
         return self._seals[experiment, block]

@@ -45,7 +45,7 @@ from switchback.metadata.store import MetaStore, Outcome
 from switchback.metadata.watched_key import WatchedKey
 from switchback.periods import next_period
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments import pack as packs
 from switchback.segments.expiry import Expiry
 from switchback.segments.store import SegmentStore
@@ -72,13 +72,13 @@ class Retention:
         store: SegmentStore,
         now: Callable[[], Interval | None],
         monotonic_us: Callable[[], int],
-        histories: Callable[[], Iterable[History]] = tuple,
+        records: Callable[[], Iterable[ExperimentRecord]] = tuple,
     ) -> None:
         self._meta = meta
         self._store = store
         self._now = now
         self._monotonic_us = monotonic_us
-        self._histories = histories
+        self._histories = records
         self._seen = -1, 0
         """The last period, and when this server first saw it, on its monotonic clock."""
         self._period_us = LONGEST_PERIOD_US
@@ -160,10 +160,10 @@ class Retention:
         own, keeps_us = dict(policy.own), [policy.keep_us] if policy.keep_us else []
         if policy.limits_own:  # The lane for unreadable experiments is no experiment's `keep_raw`.
             own.setdefault(max(UNKNOWN_KEEPS_S), 0)
-        for history in self._histories():
-            for keep_s in filter(None, (keep_s_of(version.experiment) for version in history.versions)):
+        for record in self._histories():
+            for keep_s in filter(None, (keep_s_of(version.experiment) for version in record.versions)):
                 own.setdefault(keep_s, 0)
-                if now_us < history.end_us + LONGEST_PERIOD_US and history.experiment.start_us <= now_us:
+                if now_us < record.end_us + LONGEST_PERIOD_US and record.experiment.start_us <= now_us:
                     keeps_us.append(keep_s * SECOND_US)
         self._period_us = min([LONGEST_PERIOD_US, *(keep_us // PERIODS_KEPT for keep_us in keeps_us)])
         return replace(policy, own=own)

@@ -11,6 +11,7 @@ from typing import Literal, get_args
 import msgspec
 from blake3 import blake3
 
+from switchback import formats
 from switchback.metadata.store import MAX_OPERATIONS, MetaStore
 from switchback.wire.frames import decode
 from switchback.wire.source_names import without_secrets
@@ -24,6 +25,7 @@ Book = Literal["install", "marks"]
 Action = Literal[
     "create",
     "edit",
+    "launch",
     "halt",
     "suspend",
     "pause",
@@ -64,7 +66,7 @@ class Event(msgspec.Struct, frozen=True):
 
 
 class _Page(msgspec.Struct, frozen=True, array_like=True):
-    format: Literal[1]
+    format: formats.AuditPage
     acts: Sequence[Act]
 
 

@@ -9,9 +9,12 @@ So a write that goes to the wrong member costs its whole timeout. After a failur
 scout: reads sent to every member in quick turns, whose first answer shows who has a quorum. A write that
 went to a leader as it died is given up as soon as there is another.
 
+A call that is given up costs its connection. So a process that is short of CPU stretches all these times,
+or it would spend what it has on handshakes that are too slow in their turn.
+
 Each value has a checksum under another prefix, which every transaction writes and reads with it. If a copy
 cannot be believed by itself, the other members are asked for theirs at the same revision. And no answer
-counts without a second member's word: see `etcd_witness`.
+counts without a second member's word: see `second_member`, and for commits `etcd_echo`.
 """
 
 import asyncio
@@ -19,7 +22,7 @@ import contextlib
 import functools
 import logging
 import ssl
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import aiohttp
@@ -31,10 +34,11 @@ from switchback.http_client import NotSentError
 from switchback.http_client.pooled import HttpClient
 from switchback.metadata.checksums import in_place_of
 from switchback.metadata.etcd_copies import Copy, believed, stored_checksum
-from switchback.metadata.etcd_layout import Layout, Reply, decode_reply
+from switchback.metadata.etcd_echo import Echo, Echoes
+from switchback.metadata.etcd_layout import Layout, Reply, decode_reply, decode_watched
 from switchback.metadata.etcd_pages import Pair, pairs
-from switchback.metadata.etcd_witness import Checksums, OutvotedError, Witnesses
-from switchback.metadata.store import MAX_OPERATIONS, REMOVED, Entry, Outcome
+from switchback.metadata.second_member import Checksums, OutvotedError, SecondMembers
+from switchback.metadata.store import MAX_OPERATIONS, REMOVED, Entry, Expected, Outcome
 from switchback.metadata.transaction import Transaction, checked
 from switchback.slowness import Timeout
 
@@ -74,10 +78,12 @@ class EtcdMeta:
     ) -> None:
         self._server = server
         self.endpoints = tuple(endpoints)
-        self._http = HttpClient(tls, connect_timeout_s=CONNECT_TIMEOUT_S)
+        self.stretch: Callable[[], float] = lambda: 1
+        self._http = HttpClient(tls, connect_timeout_s=CONNECT_TIMEOUT_S, stretch=lambda: self.stretch())
         self._layout = Layout(prefix)
         self._timeout = Timeout()
-        self._witnesses = Witnesses(self.endpoints, self._read_checksums, self._voters)
+        self._second_members = SecondMembers(self.endpoints, self._read_checksums, self._voters)
+        self._echoes = Echoes(self.endpoints, prefix, self._watch_echoes)
         self._current = self._term = 0
         self._lost = False
         self._scouting: asyncio.Task[str] | None = None
@@ -89,7 +95,7 @@ class EtcdMeta:
     async def transact(
         self,
         *,
-        expect: Mapping[str, int] | None = None,
+        expect: Expected | None = None,
         put: Mapping[str, bytes] | None = None,
         delete: Sequence[str] = (),
         read: Sequence[str] = (),
@@ -106,7 +112,7 @@ class EtcdMeta:
         endpoint = self.endpoints[self._current]
         body = msgspec.json.encode({"create_request": self._layout.span(key)})
         try:
-            async with asyncio.timeout(TIMEOUT_S):
+            async with asyncio.timeout(TIMEOUT_S * self.stretch()):
                 response = await self._http.start(f"etcd at {endpoint}", "POST", endpoint + "/v3/watch", body)
             self._watches.add(response)
             try:
@@ -120,9 +126,20 @@ class EtcdMeta:
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"the watch on etcd at {endpoint} broke off: {error!r}") from error
 
+    async def _watch_echoes(self, endpoint: str, key: str) -> AsyncIterator[list[Entry]]:
+        body = msgspec.json.encode({"create_request": {"key": key.encode()}})
+        try:
+            async with asyncio.timeout(self._timeout_s()):
+                response = await self._http.start(f"etcd at {endpoint}", "POST", endpoint + "/v3/watch", body)
+            with contextlib.closing(response):
+                async for line in response.content:
+                    yield decode_watched(line)
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"the watch on etcd at {endpoint} broke off: {error!r}") from error
+
     async def status(self, endpoint: str) -> dict[str, Any]:
         """What that member says of itself."""
-        answer = await self._post(endpoint, "/v3/maintenance/status", b"{}", TIMEOUT_S)
+        answer = await self._post(endpoint, "/v3/maintenance/status", b"{}", TIMEOUT_S * self.stretch())
         return msgspec.json.decode(answer, type=dict[str, Any])
 
     async def health(self, endpoint: str) -> MemberHealth:
@@ -181,7 +198,8 @@ class EtcdMeta:
             None, (self._scouting, self._returning, self._adding_checksums, *self._confirming)
         ):
             task.cancel()
-        self._witnesses.close()
+        self._second_members.close()
+        self._echoes.close()
         self._timeout.close()
         await self._http.close()
 
@@ -190,45 +208,47 @@ class EtcdMeta:
         if self._current and (self._returning is None or self._returning.done()):
             self._returning = asyncio.create_task(self._return_to_nearest())
         try:
-            member, reply, read = await self._witnessed(transaction, bars)
+            member, reply, read = await self._confirmed_by_second(transaction, bars)
         except OutvotedError:
             if transaction.writes:
                 raise
-            member, reply, read = await self._witnessed(transaction, bars)
+            member, reply, read = await self._confirmed_by_second(transaction, bars)
         copies = dict.fromkeys(also_confirm, Copy()) | await self._copies_in(reply, member, read)
         if unsure := {key: copy for key, copy in copies.items() if not copy.is_sound(key)}:
             copies |= await self._confirm(unsure, member, read, reply.revision)
         entries = {key: copy.value for key, copy in copies.items() if copy.value}
         if entries.keys() & bars:
             raise RemovedError(self._server)
+        if not (reply.succeeded or transaction.expect):
+            raise UnavailableError(f"etcd at {self.endpoints[member]} has refused a write for no reason")
         return Outcome(reply.succeeded, reply.revision, entries)
 
-    async def _witnessed(
+    async def _confirmed_by_second(
         self, transaction: Transaction, bars: tuple[str, ...]
     ) -> tuple[int, Reply, tuple[str, ...]]:
         """Returns who answered, the answer, and the keys that it has."""
-        body = self._layout.request(transaction, bars=bars)
-        if transaction.writes:
-            if self._lost:
-                await self._scout()
-            member, answer = await self._send_once(_TRANSACT, body)
-        else:
-            member, answer = await self._ask_any(_TRANSACT, body)
-        reply = decode_reply(answer)
-        self._term = reply.term
-        read = transaction.read if reply.succeeded else transaction.read + bars
+        if transaction.writes and self._lost:
+            await self._scout()
+        send, early = self._send_once, None
+        if not transaction.writes:
+            send = self._ask_any
+            early = self._second_members.read_early(self.endpoints[self._current], transaction.read)
+        with self._awaiting_echo(transaction) as echo:
+            member, answer = await send(_TRANSACT, self._layout.request(transaction, bars=bars, echo=echo))
+            reply = decode_reply(answer)
+            self._term = reply.term
+            giver = self.endpoints[member]
+            if echo and reply.succeeded and await self._echoes.confirms(echo, giver, reply.revision):
+                return member, reply, ()
+        read = transaction.read if reply.succeeded else transaction.read * bool(transaction.expect) + bars
         changed = [*transaction.put, *transaction.delete][:1]  # One shows whether the commit was made.
         given = self._layout.checksums_in(reply.checksums)
         for key in transaction.put.keys() & changed:
             given[key] = Entry(stored_checksum(key, transaction.put[key]), reply.revision)
-        says_all, timeout_s = reply.succeeded or not changed, self._timeout.seconds(TIMEOUT_S)
+        says_all, timeout_s = reply.succeeded or not changed, self._timeout_s()
         try:
-            await self._witnesses.check(
-                self.endpoints[member],
-                [*changed, *read],
-                given if says_all else None,
-                reply.revision,
-                timeout_s,
+            await self._second_members.check(
+                giver, [*changed, *read], given if says_all else None, reply.revision, timeout_s, early
             )
         except OutvotedError as error:
             if error.by in self.endpoints:
@@ -236,9 +256,15 @@ class EtcdMeta:
             raise
         return member, reply, read
 
+    def _awaiting_echo(self, transaction: Transaction) -> contextlib.AbstractContextManager[Echo | None]:
+        """An echo vouches for a transaction's compares, and not for what it reads."""
+        if transaction.expect and transaction.put and not transaction.read:
+            return self._echoes.awaiting(self.endpoints[self._current], self._term)
+        return contextlib.nullcontext()
+
     async def _read_checksums(self, url: str, keys: Sequence[str], revision: int) -> tuple[int, Checksums]:
         body = self._layout.checksums_request(keys, revision)
-        reply = decode_reply(await self._post(url, _TRANSACT, body, self._timeout.seconds(TIMEOUT_S)))
+        reply = decode_reply(await self._post(url, _TRANSACT, body, self._timeout_s()))
         return reply.revision, self._layout.checksums_in(reply.pages)
 
     async def _copies_in(self, reply: Reply, member: int, read: Sequence[str]) -> dict[str, Copy]:
@@ -299,6 +325,9 @@ class EtcdMeta:
             for at in range(0, len(copies), MAX_OPERATIONS):
                 await self._send_once(_TRANSACT, self._layout.checksums_for(copies[at : at + MAX_OPERATIONS]))
 
+    def _timeout_s(self) -> float:
+        return self._timeout.seconds(TIMEOUT_S * self.stretch())
+
     def _rotation(self) -> list[int]:
         count = len(self.endpoints)
         return [(self._current + step) % count for step in range(count)]
@@ -328,10 +357,10 @@ class EtcdMeta:
     async def _find_quorum(self) -> str:
         """Returns why not, if it does not."""
         turns = [turn % len(self.endpoints) for turn in range(round(TIMEOUT_S / SCOUT_EVERY_S))]
-        timeout_s = self._timeout.seconds(TIMEOUT_S)
+        timeout_s = self._timeout_s()
         try:
             asks = [functools.partial(self._probe, self.endpoints[member]) for member in turns]
-            winner, _ = await first_answer(asks, SCOUT_EVERY_S, timeout_s)
+            winner, _ = await first_answer(asks, SCOUT_EVERY_S * self.stretch(), timeout_s)
         except UnavailableError as error:
             return str(error)
         self._turn_to(turns[winner])
@@ -340,7 +369,7 @@ class EtcdMeta:
 
     async def _probe(self, endpoint: str) -> None:
         """A linearizable read needs the leader's answer, which no removed member or learner gets."""
-        await self._post(endpoint, "/v3/kv/range", _SCOUT, self._timeout.seconds(TIMEOUT_S))
+        await self._post(endpoint, "/v3/kv/range", _SCOUT, self._timeout_s())
 
     async def _return_to_nearest(self) -> None:
         """If it answers first, three times running. One with a slow disk can be quick by chance."""
@@ -355,7 +384,7 @@ class EtcdMeta:
             self._turn_to(0)
 
     async def _ask(self, member: int, path: str, body: bytes) -> bytes:
-        return await self._attempt(member, path, body, self._timeout.seconds(TIMEOUT_S))
+        return await self._attempt(member, path, body, self._timeout_s())
 
     async def _attempt(self, member: int, path: str, body: bytes, timeout_s: float) -> bytes:
         try:
@@ -366,13 +395,13 @@ class EtcdMeta:
 
     async def _write_to(self, member: int, path: str, body: bytes) -> bytes:
         """Timeouts grow to fit a slow member, so a slow write also starts the search for a quicker one."""
-        searching = asyncio.get_running_loop().call_later(READ_ATTEMPT_S, self._start_scout)
+        searching = asyncio.get_running_loop().call_later(READ_ATTEMPT_S * self.stretch(), self._start_scout)
         try:
             async with asyncio.timeout(None) as until_election:
                 watching = asyncio.create_task(self._end_at_election(member, self._term, until_election))
                 try:
                     writing = self._post(self.endpoints[member], path, body, None)
-                    return await self._timeout.run(writing, TIMEOUT_S)
+                    return await self._timeout.run(writing, TIMEOUT_S * self.stretch())
                 finally:
                     watching.cancel()
                     searching.cancel()
@@ -393,7 +422,7 @@ class EtcdMeta:
                 return await self.status(self.endpoints[member])
             return {}
 
-        await asyncio.sleep(_PROMPT_S)
+        await asyncio.sleep(_PROMPT_S * self.stretch())
         while term and (status := await asyncio.shield(ask())):  # To cancel it would close its connection.
             if "leader" in status and int(status["raftTerm"]) > term:
                 self._term = int(status["raftTerm"])
@@ -414,10 +443,10 @@ class EtcdMeta:
         return last, await self._write_to(last, path, body)
 
     async def _ask_any(self, path: str, body: bytes) -> tuple[int, bytes]:
-        members, timeout_s = self._rotation(), self._timeout.seconds(TIMEOUT_S)
+        members, timeout_s = self._rotation(), self._timeout_s()
         asks = [functools.partial(self._attempt, member, path, body, timeout_s) for member in members]
         try:
-            winner, answer = await first_answer(asks, READ_ATTEMPT_S, timeout_s)
+            winner, answer = await first_answer(asks, READ_ATTEMPT_S * self.stretch(), timeout_s)
         except UnavailableError:
             self._turn_from(members[0])
             raise
@@ -426,4 +455,4 @@ class EtcdMeta:
         return members[winner], answer
 
     async def _post(self, endpoint: str, path: str, body: bytes, timeout_s: float | None) -> bytes:
-        return await self._http.call(f"etcd at {endpoint}", endpoint + path, body, timeout_s=timeout_s)
+        return await self._http.post_plainly(f"etcd at {endpoint}", endpoint + path, body, timeout_s)

@@ -7,6 +7,7 @@ import msgspec
 
 from switchback.errors import UnavailableError
 from switchback.metadata.etcd_copies import Copy, stored_checksum
+from switchback.metadata.etcd_echo import Echo
 from switchback.metadata.etcd_pages import FIRST_PAGE_KEYS, Page, Pair
 from switchback.metadata.store import Entry
 from switchback.metadata.transaction import Transaction, end_of
@@ -37,7 +38,20 @@ class _Response(msgspec.Struct):
     response_txn: _Answer | None = None
 
 
+class _Event(msgspec.Struct):
+    kv: Pair
+
+
+class _Events(msgspec.Struct):
+    events: tuple[_Event, ...] = ()
+
+
+class _Watched(msgspec.Struct):
+    result: _Events
+
+
 _ANSWER = msgspec.json.Decoder(_Answer, strict=False)
+_WATCHED = msgspec.json.Decoder(_Watched, strict=False)
 
 
 class Reply(NamedTuple):
@@ -67,6 +81,14 @@ def decode_reply(data: bytes) -> Reply:
     return Reply(parts[-1].succeeded, answer.header.revision, pages, answer.header.raft_term)
 
 
+def decode_watched(line: bytes) -> list[Entry]:
+    """What was written, by one line of a watch."""
+    try:
+        return [Entry(each.kv.value, each.kv.mod_revision) for each in _WATCHED.decode(line).result.events]
+    except msgspec.DecodeError as error:
+        raise UnavailableError(f"etcd has ended a watch: {line[:200]!r}") from error
+
+
 class Layout:
     def __init__(self, prefix: str) -> None:
         self._values, self._checksums = prefix, CHECKSUMS + prefix
@@ -74,28 +96,33 @@ class Layout:
     def span(self, key: str) -> _Json:
         return _span(self._values, key)
 
-    def request(self, transaction: Transaction, revision: int = 0, bars: Sequence[str] = ()) -> bytes:
+    def request(
+        self, transaction: Transaction, revision: int = 0, bars: Sequence[str] = (), echo: Echo | None = None
+    ) -> bytes:
         """With `revision`, it reads what was there then.
 
-        It also fails if any of the keys `bars` exists. If it fails, it reads those after its own.
+        It also fails if any of the keys `bars` exists. If it fails, it reads those after its own, or
+        instead of them if it expects nothing: etcd spends as much on parsing a read as on making it.
         """
         expect = transaction.expect | dict.fromkeys(bars, 0)
-        compares = [self._compare(key, wanted) for key, wanted in expect.items()]
+        compares = [each for key, wanted in expect.items() for each in self._compares(key, wanted)]
         # etcd answers a transaction with no operations from one member's memory, which may be stale.
         keys = transaction.read if transaction.read or transaction.writes else ("\0",)
-        then = {"revision": revision} if revision else {}
+        then, may_fail = {"revision": revision} if revision else {}, bool(transaction.expect)
 
         def part(prefix: str, put: dict[str, bytes], options: _Json) -> _Json:
             reads = [{"request_range": _span(prefix, key) | options} for key in keys]
             writes = [_put(prefix + key, value) for key, value in put.items()]
             writes += [_delete(prefix + key) for key in transaction.delete]
             why = [{"request_range": _span(prefix, key)} for key in bars]
-            return {"compare": compares, "success": writes + reads, "failure": reads + why}
+            return {"compare": compares, "success": writes + reads, "failure": reads * may_fail + why}
 
         sums = part(self._checksums, {k: stored_checksum(k, v) for k, v in transaction.put.items()}, then)
         limit = {} if transaction.writes else {"limit": FIRST_PAGE_KEYS}
         values = part(self._values, transaction.put, then | limit)
-        if 2 * len(values["success"]) > _MOST_OPERATIONS:  # Only then, since a read in parts costs a sync.
+        if echo:
+            sums["success"].append(_put(*echo))
+        if len(sums["success"]) + len(values["success"]) > _MOST_OPERATIONS:  # A read in parts costs a sync.
             return msgspec.json.encode({"success": [{"request_txn": sums}, {"request_txn": values}]})
         both = {branch: sums[branch] + values[branch] for branch in ("success", "failure")}
         return msgspec.json.encode({"compare": compares, **both})
@@ -106,8 +133,8 @@ class Layout:
         for key, (value, _) in copies:
             stored = self._checksums + key
             change = _put(stored, stored_checksum(key, *value)) if value else _delete(stored)
-            compare = self._compare(key, value.revision if value else 0)
-            parts.append({"request_txn": {"compare": [compare], "success": [change]}})
+            compares = self._compares(key, value.revision if value else 0)
+            parts.append({"request_txn": {"compare": compares, "success": [change]}})
         return msgspec.json.encode({"success": parts})
 
     def checksums_request(self, keys: Sequence[str], revision: int) -> bytes:
@@ -123,9 +150,13 @@ class Layout:
         found, sums = _entries(self._values, values), _entries(self._checksums, checksums)
         return {key: Copy(found.get(key), sums.get(key)) for key in found | sums}
 
-    def _compare(self, key: str, revision: int) -> _Json:
+    def _compares(self, key: str, wanted: int | bytes) -> list[_Json]:
+        """etcd has no "at least", so a value must go on after the beginning that is wanted."""
         stored = (self._values + key).encode()
-        return {"key": stored, "target": "MOD", "result": "EQUAL", "mod_revision": str(revision)}
+        if isinstance(wanted, int):
+            return [{"key": stored, "target": "MOD", "result": "EQUAL", "mod_revision": str(wanted)}]
+        bounds = {"GREATER": wanted, "LESS": wanted[:-1] + bytes([wanted[-1] + 1])}
+        return [{"key": stored, "target": "VALUE", "result": how, "value": to} for how, to in bounds.items()]
 
 
 def _span(prefix: str, key: str) -> _Json:

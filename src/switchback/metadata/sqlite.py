@@ -18,15 +18,16 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from switchback import formats
 from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
 from switchback.metadata import sqlite_checksums
 from switchback.metadata.sqlite_notes import OutsideNote, RevisionNotes
-from switchback.metadata.store import Entry, Outcome
-from switchback.metadata.transaction import Transaction, checked, covers, end_of
+from switchback.metadata.store import Entry, Expected, Outcome
+from switchback.metadata.transaction import Transaction, checked, covers, end_of, is_as_expected
 from switchback.slowness import LONGEST_S
 
-SCHEMA_VERSION = 1
+SCHEMA_VERSION = formats.SQLITE_SCHEMA
 SCHEMA = f"""
 BEGIN IMMEDIATE;
 CREATE TABLE entries (key TEXT PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL);
@@ -65,7 +66,7 @@ class SqliteMeta:
     async def transact(
         self,
         *,
-        expect: Mapping[str, int] | None = None,
+        expect: Expected | None = None,
         put: Mapping[str, bytes] | None = None,
         delete: Sequence[str] = (),
         read: Sequence[str] = (),
@@ -114,7 +115,8 @@ class SqliteMeta:
             (revision,) = database.execute("SELECT revision FROM store").fetchone()
             before = _check_current(database, self._notes, revision)
             succeeded = all(
-                self._revision_of(key, revision) == wanted for key, wanted in transaction.expect.items()
+                is_as_expected(_read(self._path, database, revision, key).get(key), wanted)
+                for key, wanted in transaction.expect.items()
             )
             if wrote := succeeded and self._write(transaction, revision + 1):
                 revision += 1
@@ -138,9 +140,6 @@ class SqliteMeta:
                 return
             database.execute(f"PRAGMA user_version = {SCHEMA_VERSION}")
         self._notes.write(revision, before)
-
-    def _revision_of(self, key: str, revision: int) -> int:
-        return entry.revision if (entry := _read(self._path, self._database, revision, key).get(key)) else 0
 
     def _write(self, transaction: Transaction, revision: int) -> bool:
         """Return whether any key changed."""

@@ -4,7 +4,7 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 MAX_OPERATIONS = 120
-"""In one transaction: expectations, or else puts, deletes and reads together."""
+"""In one transaction: expectations, of which a beginning counts twice, or else all the rest together."""
 REMOVED = "removed/"
 """Has an empty entry for each server that was removed from the install, under its name."""
 
@@ -13,6 +13,10 @@ class Entry(NamedTuple):
     value: bytes
     revision: int
     """Of the transaction that last wrote the key."""
+
+
+Expected = Mapping[str, int | bytes]
+"""By key: its revision, which is 0 if it must not exist, or else ASCII with which a longer value begins."""
 
 
 class Outcome(NamedTuple):
@@ -30,12 +34,12 @@ class MetaStore(Protocol):
     async def transact(
         self,
         *,
-        expect: Mapping[str, int] | None = None,
+        expect: Expected | None = None,
         put: Mapping[str, bytes] | None = None,
         delete: Sequence[str] = (),
         read: Sequence[str] = (),
     ) -> Outcome:
-        """Atomically: if each key in `expect` has that revision, put and delete. Then read, either way.
+        """Atomically: if each key is as `expect` says, put and delete. Then read, either way.
 
         A key in `read` that ends in "/" stands for every key under it. Raises UnavailableError within
         about a second if there is no answer, or later if the store has been slow. The transaction may have

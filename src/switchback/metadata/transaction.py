@@ -3,14 +3,14 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from switchback.metadata.store import MAX_OPERATIONS
+from switchback.metadata.store import MAX_OPERATIONS, Entry, Expected
 
 MAX_TRANSACTION_BYTES = 1 << 20
 """Keys and values together. etcd refuses a request of 1.5 MiB."""
 
 
 class Transaction(NamedTuple):
-    expect: dict[str, int]
+    expect: dict[str, int | bytes]
     put: dict[str, bytes]
     delete: tuple[str, ...]
     read: tuple[str, ...]
@@ -21,14 +21,15 @@ class Transaction(NamedTuple):
 
 
 def checked(
-    expect: Mapping[str, int] | None,
+    expect: Expected | None,
     put: Mapping[str, bytes] | None,
     delete: Sequence[str],
     read: Sequence[str],
 ) -> Transaction:
     """Copy the arguments of `MetaStore.transact`. A ValueError means a bug in the caller."""
     it = Transaction(dict(expect or {}), dict(put or {}), tuple(delete), tuple(read))
-    operations = max(len(it.expect), len(it.put) + len(it.delete) + len(it.read))
+    compares = sum(1 + isinstance(wanted, bytes) for wanted in it.expect.values())
+    operations = max(compares, len(it.put) + len(it.delete) + len(it.read))
     if operations > MAX_OPERATIONS:
         raise ValueError(f"{operations} operations in a transaction; the limit is {MAX_OPERATIONS}")
     keys = [*it.expect, *it.put, *it.delete, *it.read]
@@ -38,6 +39,12 @@ def checked(
     if both := sorted(it.put.keys() & it.delete):
         raise ValueError(f"a transaction both puts and deletes {both}")
     return it
+
+
+def is_as_expected(entry: Entry | None, wanted: int | bytes) -> bool:
+    if isinstance(wanted, bytes):
+        return entry is not None and entry.value.startswith(wanted) and entry.value != wanted
+    return (entry.revision if entry else 0) == wanted
 
 
 def covers(read: str, key: str) -> bool:

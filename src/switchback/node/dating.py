@@ -15,11 +15,12 @@ the kept window in which they are dated go in a batch of their own, with its clo
 Each experiment is judged by the edges of its own blocks, so that one with short blocks costs no other a row.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 
 import msgspec
 
-from switchback.clock import DRIFT_PPM, SECOND_US, SLEW_PPM, Fix, Interval, drift_us, observe
+from switchback.clock import DRIFT_PPM, SECOND_US, SLEW_PPM, Interval, TimeBounds, drift_us, observe
 from switchback.node.stamper import to_next_edge_us
 from switchback.spans import Spans, union
 from switchback.wire.batch import Batch
@@ -43,7 +44,7 @@ EVERY_EXPERIMENT = ""
 
 
 class Dating(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    fix: Fix
+    time_bounds: TimeBounds
     """The oldest that the batch's stamps and times rest on."""
     deadline_us: int
     """Until when it may arrive unchecked. 0 if it is too near an edge for that."""
@@ -57,20 +58,22 @@ class Dating(msgspec.Struct, frozen=True, array_like=True, gc=False):
         if not fails(self):
             return (), self
         failed = tuple(
-            name for name, until_us, margin_us in self.each if fails(Dating(self.fix, until_us, margin_us))
+            name
+            for name, until_us, margin_us in self.each
+            if fails(Dating(self.time_bounds, until_us, margin_us))
         )
-        rest = _joined(self.fix, [terms for terms in self.each if terms[0] not in failed])
+        rest = _joined(self.time_bounds, [terms for terms in self.each if terms[0] not in failed])
         return (failed, rest) if rest and len(failed) <= MAX_EXPERIMENTS else ((), None)
 
-    def contradicted_by(self, later: Fix) -> bool:
+    def contradicted_by(self, later: TimeBounds) -> bool:
         """After a long wait the allowed drift could hide a freeze, so it excuses only the margin."""
-        beyond_drift = _gap_us(self.fix, later) > (TOLERANCE_US if self.deadline_us else 0)
-        return beyond_drift or _gap_us(self.fix, later, drift_ppm=0) > self.margin_us
+        beyond_drift = _gap_us(self.time_bounds, later) > (TOLERANCE_US if self.deadline_us else 0)
+        return beyond_drift or _gap_us(self.time_bounds, later, drift_ppm=0) > self.margin_us
 
 
 def dating_of(
     batch: Batch,
-    fix: Fix,
+    time_bounds: TimeBounds,
     grants: Iterable[ExperimentGrant],
     uses: Sequence[Use] = (),
     vague_for: Collection[str] = (),
@@ -87,31 +90,37 @@ def dating_of(
         claims += [(vouch.experiment, vouch.from_us, vouch.to_us) for vouch in batch.cache.vouches]
     latest_us = max((group.last_us for group in batch.groups), default=0)
     each: dict[str, tuple[str, int, int]] = {}
+    uses_of: defaultdict[str, list[Use]] = defaultdict(list)
+    for use in uses:
+        uses_of[use.experiment].append(use)
     for name, first_us, last_us in claims:
         grant, deadline_us, margin_us = by_name.get(name), 0, -1  # Every later fix contradicts that.
         if name not in vague_for and EVERY_EXPERIMENT not in vague_for:
             arrives_us = max(last_us, latest_us) + ARRIVES_WITHIN_US
-            deadline_us = min(_inside_until_us(grant, first_us, last_us, fix), arrives_us)
-            margin_us = _margin_us(grant, uses, first_us, last_us)
+            deadline_us = min(_inside_until_us(grant, first_us, last_us, time_bounds), arrives_us)
+            margin_us = _margin_us(grant, uses_of[name] + uses_of[EVERY_EXPERIMENT], first_us, last_us)
         if known := each.get(name):
             deadline_us, margin_us = min(deadline_us, known[1]), min(margin_us, known[2])
         each[name] = name, deadline_us, margin_us
-    return _joined(fix, list(each.values()))
+    return _joined(time_bounds, list(each.values()))
 
 
-def _joined(fix: Fix, each: Sequence[tuple[str, int, int]]) -> Dating | None:
+def _joined(time_bounds: TimeBounds, each: Sequence[tuple[str, int, int]]) -> Dating | None:
     if not each:
         return None
     _, deadlines_us, margins_us = zip(*each, strict=True)
-    return Dating(fix, min(deadlines_us), min(margins_us), tuple(each) if each[1:] else ())
+    return Dating(time_bounds, min(deadlines_us), min(margins_us), tuple(each) if each[1:] else ())
 
 
-def vague_spans_us(fix: Fix, uses: Iterable[Use] | None, from_us: int, to_us: int) -> dict[str, Spans]:
-    """By experiment, the ends of kept windows that `fix` cannot tell from what lies outside, near that time.
+def vague_spans_us(
+    time_bounds: TimeBounds, uses: Iterable[Use] | None, from_us: int, to_us: int
+) -> dict[str, Spans]:
+    """By experiment, the ends of kept windows that `time_bounds` cannot tell from what lies outside, near
+    that time.
 
     With no `uses`, the windows are unknown.
     """
-    error_us = (fix.then.high_us - fix.then.low_us) // 2
+    error_us = (time_bounds.then.high_us - time_bounds.then.low_us) // 2
     if uses is None and error_us > VAGUE_US:
         return {EVERY_EXPERIMENT: ((from_us, to_us + 1),)}
     found: dict[str, list[tuple[int, int]]] = {}
@@ -127,74 +136,75 @@ def vague_spans_us(fix: Fix, uses: Iterable[Use] | None, from_us: int, to_us: in
     return {name: union(its) for name, its in found.items()}
 
 
-def is_exact(trip_us: int, fix: Fix) -> bool:
-    """Whether the round trip that made `fix` can check a clock. A slow one agrees with any error."""
-    return trip_us <= fix.then.high_us - fix.then.low_us + TOLERANCE_US
+def is_exact(trip_us: int, time_bounds: TimeBounds) -> bool:
+    """Whether the round trip that made `time_bounds` can check a clock. A slow one agrees with any error."""
+    return trip_us <= time_bounds.then.high_us - time_bounds.then.low_us + TOLERANCE_US
 
 
-def _margin_us(grant: ExperimentGrant | None, uses: Sequence[Use], first_us: int, last_us: int) -> int:
+def _margin_us(grant: ExperimentGrant | None, own: Sequence[Use], first_us: int, last_us: int) -> int:
     """A washout absorbs an error at a block's start, as far as the guard does at its end."""
     if grant is None:
         return 0
     left_us = to_next_edge_us(grant, first_us)
     from_start_us, to_end_us = grant.block_us - left_us, first_us + left_us - last_us
     guard_us = guard_us_of(grant.block_us)
-    own = (use for use in uses if use.experiment in (grant.name, EVERY_EXPERIMENT))
     washout_us = min((use.washout_us for use in own if use.from_us <= first_us < use.to_us), default=0)
     return min(max(from_start_us, TOLERANCE_US, min(washout_us, guard_us)), max(to_end_us, guard_us))
 
 
-def _inside_until_us(grant: ExperimentGrant | None, first_us: int, last_us: int, fix: Fix) -> int:
-    if grant is None or not fix.steady:
+def _inside_until_us(
+    grant: ExperimentGrant | None, first_us: int, last_us: int, time_bounds: TimeBounds
+) -> int:
+    if grant is None or not time_bounds.steady:
         return 0
-    earliest_us = first_us - drift_us(last_us - fix.then.low_us, SLEW_PPM) - EDGE_US
+    earliest_us = first_us - drift_us(last_us - time_bounds.then.low_us, SLEW_PPM) - EDGE_US
     end_us = min(earliest_us + to_next_edge_us(grant, earliest_us), grant.expires_us) - EDGE_US
     return end_us if last_us < end_us else 0
 
 
-class FixKeeper:
+class TimeBoundsKeeper:
     """Makes a fix from round trips. A clock that has just been caught out is allowed the widest slew."""
 
     def __init__(self) -> None:
-        self.fix: Fix | None = None
-        self._anchor: Fix | None = None
+        self.time_bounds: TimeBounds | None = None
+        self._anchor: TimeBounds | None = None
         """An older fix, since a slew hardly shows between two round trips that are close together."""
         self.settled_us = 0
         """An earlier round trip bears out no batch, since the time has just been put back."""
-        self._before_set_back: Fix | None = None
+        self._before_set_back: TimeBounds | None = None
 
     @property
     def may_lag_us(self) -> int:
-        """How much later than `fix` it is, if the server that has just put the time back is wrong."""
-        fix, before = self.fix, self._before_set_back
-        if fix is None or before is None or fix.monotonic_us >= self.settled_us:
+        """How much later than `time_bounds` it is, if the server that has just put the time back is wrong."""
+        time_bounds, before = self.time_bounds, self._before_set_back
+        if time_bounds is None or before is None or time_bounds.monotonic_us >= self.settled_us:
             return 0
-        return max(0, before.at(fix.monotonic_us).high_us - fix.then.high_us)
+        return max(0, before.at(time_bounds.monotonic_us).high_us - time_bounds.then.high_us)
 
-    def observe(self, sent_us: int, answer: Interval, received_us: int) -> Fix:
-        old, anchor = self.fix, self._anchor or self.fix
-        fix = observe(old and old._replace(drift_ppm=DRIFT_PPM), sent_us, answer, received_us)
-        if old and is_set_back(old, fix):
+    def observe(self, sent_us: int, answer: Interval, received_us: int) -> TimeBounds:
+        old, anchor = self.time_bounds, self._anchor or self.time_bounds
+        time_bounds = observe(old and old._replace(drift_ppm=DRIFT_PPM), sent_us, answer, received_us)
+        if old and is_set_back(old, time_bounds):
             self.settled_us, self._before_set_back = received_us + STEADY_AFTER_US, old
         if old is None or anchor is None:
-            anchor = fix
-        elif max(_gap_us(old, fix), _gap_us(anchor, fix)) > TOLERANCE_US:
-            anchor = fix = fix._replace(drift_ppm=SLEW_PPM)
+            anchor = time_bounds
+        elif max(_gap_us(old, time_bounds), _gap_us(anchor, time_bounds)) > TOLERANCE_US:
+            anchor = time_bounds = time_bounds._replace(drift_ppm=SLEW_PPM)
         elif received_us - anchor.monotonic_us < STEADY_AFTER_US:
-            fix = fix._replace(drift_ppm=old.drift_ppm)
+            time_bounds = time_bounds._replace(drift_ppm=old.drift_ppm)
         else:
-            anchor = fix
-        self.fix, self._anchor = fix, anchor
-        return fix
+            anchor = time_bounds
+        self.time_bounds, self._anchor = time_bounds, anchor
+        return time_bounds
 
 
-def is_set_back(earlier: Fix, later: Fix) -> bool:
+def is_set_back(earlier: TimeBounds, later: TimeBounds) -> bool:
     """A Ping that waited out the pause has a long round trip, which hides most of the gap."""
     low_us = earlier.at(later.monotonic_us).low_us
     return later.then.high_us < low_us and low_us - later.then.low_us > SET_BACK_US
 
 
-def _gap_us(earlier: Fix, later: Fix, drift_ppm: int = DRIFT_PPM) -> int:
+def _gap_us(earlier: TimeBounds, later: TimeBounds, drift_ppm: int = DRIFT_PPM) -> int:
     """How far apart they are, if the clock ran steadily between them. 0 if they agree."""
     low_us, high_us = earlier._replace(drift_ppm=drift_ppm).at(later.monotonic_us)
     return max(0, low_us - later.then.high_us, later.then.low_us - high_us)

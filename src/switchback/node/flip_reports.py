@@ -9,7 +9,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from switchback.clock import SECOND_US, Fix
+from switchback.clock import SECOND_US, TimeBounds
 from switchback.node.spool.records import Origin
 from switchback.node.stamper import Choice, GrantState, Settings, is_over
 from switchback.node.vouching import Vouching
@@ -75,7 +75,7 @@ class FlipReports:
 
     def review(self, grant_state: GrantState, now_us: int) -> None:
         """Call this whenever what is applied or granted has changed."""
-        low_us = grant_state.fix.at(now_us).low_us if grant_state.fix else 0
+        low_us = grant_state.time_bounds.at(now_us).low_us if grant_state.time_bounds else 0
         self._over = {grant.name for grant in self._granted if stops_in(grant) or is_over(grant, low_us)}
         if self.is_cache and not self.exit_us:
             self.vouching.review(grant_state, now_us)
@@ -94,7 +94,7 @@ class FlipReports:
         self, grant_state: GrantState, now_us: int, own: NodeReport, *, last: bool
     ) -> CacheReport | None:
         """Call `on_cut` once it is in a batch. A cache may serve, and end, before it reaches a server."""
-        if (fix := grant_state.fix) is None and not self.is_cache:
+        if (time_bounds := grant_state.time_bounds) is None and not self.is_cache:
             return None
         self.review(grant_state, now_us)
         serves_others = self.serves_others
@@ -103,9 +103,9 @@ class FlipReports:
             machine=0,
             shared=False,
             serves_others=serves_others,
-            from_us=self._reported_us or self._dated_us(self._origin.born_us, fix),
-            to_us=self._dated_us(self.exit_us or now_us, fix),
-            vouches=self.vouching.vouches(fix) if serves_others and fix else (),
+            from_us=self._reported_us or self._dated_us(self._origin.born_us, time_bounds),
+            to_us=self._dated_us(self.exit_us or now_us, time_bounds),
+            vouches=self.vouching.vouches(time_bounds) if serves_others and time_bounds else (),
             duties=duties,
             failure=self._failure.encode(errors="replace").decode()[:MAX_DETAIL_CHARACTERS],
             finished=last,
@@ -121,9 +121,13 @@ class FlipReports:
         self._reported_us, self._reported = report.to_us if in_fleet_time else None, self._summary()
         self.vouching.forget_before(now_us)
 
-    def _dated_us(self, monotonic_us: int, fix: Fix | None) -> int:
+    def _dated_us(self, monotonic_us: int, time_bounds: TimeBounds | None) -> int:
         """On the batch's clock."""
-        return fix.at(monotonic_us).low_us if fix else max(0, monotonic_us + self._origin.own_offset_us)
+        return (
+            time_bounds.at(monotonic_us).low_us
+            if time_bounds
+            else max(0, monotonic_us + self._origin.own_offset_us)
+        )
 
     def _summary(self) -> tuple[set[str], bool, bool]:
         return set(self._controls(self._granted)), bool(self._failure), self.serves_others

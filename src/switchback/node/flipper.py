@@ -137,7 +137,7 @@ class Flipper:
     def _wanted(self, now_us: int) -> tuple[dict[str, Choice], int]:
         """The calls that can be made now, with retries last, and when to look again."""
         grant_state = self._grant_state()
-        if now_us < self._waits_until_us and not (grant_state.fix and grant_state.granted_us):
+        if now_us < self._waits_until_us and not (grant_state.time_bounds and grant_state.granted_us):
             return {}, self._waits_until_us
         decisions, until_us = due(grant_state, now_us)
         names = (grant.name for grant in sorted(grant_state.experiments, key=lambda grant: grant.start_us))

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from weakref import WeakSet
 
-from switchback.clock import Clock, Fix, Interval
+from switchback.clock import Clock, Interval, TimeBounds
 from switchback.node.after_cut import UNHEARD_US, kept_through_cut
 from switchback.node.halt_file import halted
 from switchback.node.link.config import LinkConfig
@@ -70,11 +70,11 @@ class GrantHolder:
 
     @property
     def ready(self) -> bool:
-        return bool(self.link.grant and self.grant_state.fix)
+        return bool(self.link.grant and self.grant_state.time_bounds)
 
     def now(self) -> Interval | None:
-        fix = self.grant_state.fix
-        return fix.at(self._clock.monotonic_us()) if fix else None
+        time_bounds = self.grant_state.time_bounds
+        return time_bounds.at(self._clock.monotonic_us()) if time_bounds else None
 
     def halts(self, known_for_us: int = 0) -> tuple[str, ...]:
         """For `NodeReport.halts`: the servers' halts and pauses. A halt file may go at any time."""
@@ -83,18 +83,18 @@ class GrantHolder:
             :MAX_GROUPS
         ]
 
-    def on_fix(self, fix: Fix) -> None:
+    def on_time_bounds(self, time_bounds: TimeBounds) -> None:
         """A node cannot tell a leap of its clocks from a pause of the servers'. So it repeats no block."""
-        self.spool.progress.offset_us = fix.offset_us
-        if old := self.grant_state.fix:
-            was_us = old.at(fix.monotonic_us).low_us
+        self.spool.progress.offset_us = time_bounds.offset_us
+        if old := self.grant_state.time_bounds:
+            was_us = old.at(time_bounds.monotonic_us).low_us
             for grant in (each for each in self.grant_state.experiments if not is_over(each, was_us)):
-                reached_us = min(was_us, fix.then.low_us + grant.lease_us)
+                reached_us = min(was_us, time_bounds.then.low_us + grant.lease_us)
                 self._passed_us = max(self._passed_us, begun_us(grant, reached_us))
-        may_lag_us = max(self.link.fix_keeper.may_lag_us, self._passed_us - fix.then.high_us)
-        if self._passed_us <= fix.then.low_us:  # Or it would outlast a date that is put right.
+        may_lag_us = max(self.link.time_bounds_keeper.may_lag_us, self._passed_us - time_bounds.then.high_us)
+        if self._passed_us <= time_bounds.then.low_us:  # Or it would outlast a date that is put right.
             self._passed_us = 0
-        self._learn(self.grant_state._replace(fix=fix, may_lag_us=may_lag_us))
+        self._learn(self.grant_state._replace(time_bounds=time_bounds, may_lag_us=may_lag_us))
 
     def on_grant(self, grant: Grant) -> None:
         self.spool.see_grants(grant.experiments)

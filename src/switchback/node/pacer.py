@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from switchback.clock import SECOND_US, Clock, drift_us
 from switchback.node.link.state import LinkState
-from switchback.timing import COMMIT_TICK_US, next_turn_us
+from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US, next_turn_us
 from switchback.wire.stops import stops_in
 
 _AFTER_HALT_US = SECOND_US + COMMIT_TICK_US
@@ -38,7 +38,7 @@ class Pacer:
         if self._timer:
             now_us, grant = self._now_us(), self._link.grant
             halted = {name for each in grant.experiments for name in stops_in(each)} if grant else set()
-            if self._link.fix:
+            if self._link.time_bounds:
                 if halted - self._halted:
                     self._extra_us = next_turn_us(now_us + _AFTER_HALT_US, self._phase, SECOND_US)
                 self._halted = halted
@@ -48,12 +48,25 @@ class Pacer:
                 self._stream, self._due_us = self._link.spool.origin.stream, now_us
             self._set_timer(now_us)
 
+    @property
+    def gather_us(self) -> int:
+        """0 unless it takes its turns together with other nodes. In short blocks they speak at every tick."""
+        link = self._link
+        is_slow = self._timer and link.interval_us == BATCH_INTERVAL_US
+        return link.grant.gather_us if link.grant and is_slow else 0
+
+    def come_early(self) -> None:
+        """Take a turn when other nodes next take theirs. Call it only with a `gather_us`."""
+        now_us, gather_us = self._now_us(), self.gather_us
+        self._due_us = min(self._due_us, next_turn_us(now_us, self._phase, gather_us, gather_us))
+        self._set_timer(now_us)
+
     def _now_us(self) -> int:
         now_us = self._clock.monotonic_us()
-        return self._link.fix.at(now_us).low_us if self._link.fix else now_us
+        return self._link.time_bounds.at(now_us).low_us if self._link.time_bounds else now_us
 
     def _next_us(self, now_us: int) -> int:
-        turn_us = next_turn_us(now_us, self._phase, self._link.interval_us)
+        turn_us = next_turn_us(now_us, self._phase, self._link.interval_us, self.gather_us)
         return self._extra_us if now_us < self._extra_us < turn_us else turn_us
 
     def _plan_from(self, now_us: int) -> None:

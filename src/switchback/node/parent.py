@@ -16,7 +16,7 @@ from zlib import crc32
 import msgspec
 from msgspec.structs import replace
 
-from switchback.clock import SECOND_US, Clock, Fix
+from switchback.clock import SECOND_US, Clock, TimeBounds
 from switchback.node.child_roster import ROSTER_BYTES, ROSTER_NAME, ChildRoster
 from switchback.node.shared_memory import Word, framed, unframed
 from switchback.node.spool.backlog import Entry
@@ -36,7 +36,7 @@ BOARD_BYTES = 4 << 20
 """Address space only, until it is written."""
 
 _HEAD_AT = 64
-_decoder = msgspec.msgpack.Decoder(tuple[tuple[ExperimentGrant, ...], int, Fix | None, None, int])
+_decoder = msgspec.msgpack.Decoder(tuple[tuple[ExperimentGrant, ...], int, TimeBounds | None, None, int])
 _LOSSES_AT = 3 << 20
 _ASKED_AT = BOARD_BYTES - (256 << 10)
 """A byte for each name that a child has asked for, placed by its checksum."""
@@ -67,7 +67,7 @@ class Board:
     def post(self, grant_state: GrantState) -> None:
         """Without the rules for series, which only an agent reads, and for which there may be no room."""
         experiments = tuple(
-            replace(grant, runs=tuple(replace(run, rules=()) for run in grant.runs))
+            replace(grant, runs=tuple(replace(run, rules=(), is_queried=False) for run in grant.runs))
             for grant in grant_state.experiments
         )
         posted = grant_state._replace(experiments=experiments, applied=None)

@@ -23,10 +23,11 @@ from switchback.node.stamper import Decision, Settings
 from switchback.wire.labels import Columns, LabelLimit, is_value
 from switchback.wire.stamp import Stamp, decode_token, encode_token, mixed_unless, stamp_for
 
-__all__ = ["Request", "RequestSource", "StampSet"]
+__all__ = ["Request", "RequestSource", "StampSet", "read_token"]
 
 MAX_CACHED = 1024
-"""Writers, and results of merges, for one pin."""
+"""Writers, and variants, for one pin."""
+MAX_CACHED_MERGES = 64
 MAX_CACHED_STEPS = 4096
 """Results of `label`, for a pin and all that are derived from it."""
 MAX_TOKEN_BYTES = 64 << 10
@@ -82,7 +83,8 @@ class StampSet(StampSetBase):
         )
         self.recorder = recorder
         self.source = source
-        self.merges: dict[tuple[Stamp, ...], StampSet] = {}
+        self.merges: dict[bytes, StampSet | None] = {}
+        """By token. None stands for this pin."""
         self.labels = labels
         self.limit: LabelLimit = like.limit if like else LabelLimit()
         self.variants: dict[tuple[tuple[Stamp, ...], Columns], StampSet] = like.variants if like else {}
@@ -135,15 +137,15 @@ class StampSet(StampSetBase):
             self.recorder.non_numbers.add(metric)
 
     def merged(self, token: object) -> "StampSet":
-        stamps = mixed_unless(_read_token(token), self.stamps)
-        if stamps == self.stamps:
-            return self
-        pin = self.merges.get(stamps)
-        if pin is None:
-            if len(self.merges) >= MAX_CACHED:
-                self.merges.clear()
-            pin = self.merges[stamps] = self._variant(stamps, self.labels)
-        return pin
+        key = _bytes_of(token)
+        try:
+            return self.merges[key] or self
+        except KeyError:
+            stamps = mixed_unless(set(read_token(key)), self.stamps)
+        if len(self.merges) >= MAX_CACHED_MERGES:
+            self.merges.clear()
+        pin = self.merges[key] = None if stamps == self.stamps else self._variant(stamps, self.labels)
+        return pin or self
 
     def labelled(self, given: tuple[Any, ...]) -> "StampSet":
         """`given` is the tuple of the labels' names, and then each value."""
@@ -184,11 +186,17 @@ class StampSet(StampSetBase):
             self.writers[names] = writer
 
 
-def _read_token(token: object) -> tuple[Stamp, ...]:
-    if not isinstance(token, bytes | bytearray | memoryview):
-        return ()
+def _bytes_of(token: object) -> bytes:
     try:
-        return decode_token(bytes(token[:MAX_TOKEN_BYTES]))
+        return bytes(token[:MAX_TOKEN_BYTES]) if isinstance(token, bytes | bytearray | memoryview) else b""
+    except (ValueError, TypeError):  # A view that is released, or has no dimension.
+        return b""
+
+
+def read_token(token: bytes) -> tuple[Stamp, ...]:
+    """One that cannot be read has no stamps."""
+    try:
+        return decode_token(token)
     except (msgspec.DecodeError, ValueError, TypeError, OverflowError, RecursionError):
         return ()
 

@@ -1,4 +1,4 @@
-"""What an app says of its arms in the experiments that series measure. No I/O, and no clock.
+"""What an app says of its arms in the experiments that series or queries measure. No I/O, and no clock.
 
 A series has no stamp, so it counts only while every app of its cluster vouches: see `ledger.measured_apps`.
 A process answers for the time from its connecting until it begins to close. Its first `START_US` are left
@@ -20,7 +20,9 @@ START_US = 2 * SECOND_US
 
 
 def measured_in(grant_state: GrantState) -> tuple[ExperimentGrant, ...]:
-    return tuple(grant for grant in grant_state.experiments if any(run.rules for run in grant.runs))
+    return tuple(
+        grant for grant in grant_state.experiments if any(run.rules or run.is_queried for run in grant.runs)
+    )
 
 
 class ServingReports:
@@ -52,16 +54,19 @@ class ServingReports:
 
     def report(self, asked: Container[str] | None, *, last: bool) -> Serving | None:
         """Until the last review. `asked` is None if a callback applies every experiment."""
-        if not (self.is_needed and (fix := self._grant_state.fix)):
+        if not (self.is_needed and (time_bounds := self._grant_state.time_bounds)):
             return None
-        idle = [(from_us and fix.at(from_us).low_us, fix.at(to_us).high_us) for from_us, to_us in self._idle]
+        idle = [
+            (from_us and time_bounds.at(from_us).low_us, time_bounds.at(to_us).high_us)
+            for from_us, to_us in self._idle
+        ]
         if last and self._idle_until_us == FOREVER_US:
-            idle.append((fix.at(self.reviewed_us).low_us, FOREVER_US - 1))
+            idle.append((time_bounds.at(self.reviewed_us).low_us, FOREVER_US - 1))
         grants = self._grant_state.experiments
         applies = tuple(
             (each.name, _settings(each)) for each in grants if asked is None or each.name in asked
         )
-        report = Serving(applies[:MAX_GROUPS], self.vouching.vouches(fix), tuple(idle))
+        report = Serving(applies[:MAX_GROUPS], self.vouching.vouches(time_bounds), tuple(idle))
         self.vouching.forget_before(self.reviewed_us)
         self._idle, self.is_needed = (), bool(grants)
         return report

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from switchback.clock import Fix, Interval, drift_us
+from switchback.clock import Interval, TimeBounds, drift_us
 from switchback.wire.messages import ExperimentGrant, GrantedRun
 from switchback.wire.stamp import Arm, Stamp, Status
 
@@ -41,20 +41,20 @@ class GrantState(NamedTuple):
     experiments: tuple[ExperimentGrant, ...] = ()
     granted_us: int = 0
     """When the grant arrived, on the monotonic clock."""
-    fix: Fix | None = None
+    time_bounds: TimeBounds | None = None
     applied: Mapping[str, Choice | Status] | None = None
     """What the flip callback last did for each experiment. None if the node has no callback."""
     may_lag_us: int = 0
-    """Fleet time has been put back, so it may yet turn out to be this much later than `fix` says."""
+    """Fleet time has been put back, so it may yet turn out to be this much later than `time_bounds` says."""
 
 
 def due(grant_state: GrantState, monotonic_us: int) -> tuple[dict[str, Decision], int]:
     """What the schedule asks for, whether applied or not, and the instant before which that stays so."""
     decisions: dict[str, Decision] = {}
     until_us = FOREVER_US
-    if grant_state.fix is None:
+    if grant_state.time_bounds is None:
         return decisions, until_us
-    now = grant_state.fix.at(monotonic_us)
+    now = grant_state.time_bounds.at(monotonic_us)
     latest_us = now.high_us + grant_state.may_lag_us
     for grant in grant_state.experiments:
         if not grant.runs:
@@ -71,7 +71,7 @@ def due(grant_state: GrantState, monotonic_us: int) -> tuple[dict[str, Decision]
         if left_us > 0:
             wait_us = min(wait_us, left_us)
         until_us = min(
-            until_us, monotonic_us + max(1, wait_us - drift_us(wait_us, grant_state.fix.drift_ppm))
+            until_us, monotonic_us + max(1, wait_us - drift_us(wait_us, grant_state.time_bounds.drift_ppm))
         )
     return decisions, until_us
 

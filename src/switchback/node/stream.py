@@ -12,9 +12,10 @@ from functools import partial
 
 import msgspec
 
-from switchback.clock import SECOND_US, Fix
+from switchback.clock import SECOND_US, TimeBounds
 from switchback.node.asks import Asks
 from switchback.node.child import REREAD_US
+from switchback.node.closing import goodbye_s, is_held_open, once_ended
 from switchback.node.flip_reports import FlipReports
 from switchback.node.flipper import Apply, Flipper
 from switchback.node.grant_holder import GrantHolder
@@ -28,10 +29,11 @@ from switchback.node.request import RequestSource, StampSet
 from switchback.node.serving import START_US, ServingReports
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.page import Note, Table
-from switchback.node.spool.recorder import CUT_BYTES, Recorder
+from switchback.node.spool.recorder import CUT_BYTES, MOST_CUT_BYTES, Recorder
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, GrantState, decide
 from switchback.node.warnings import Warnings
+from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.batch import Death, Dropped
 from switchback.wire.messages import Grant
 from switchback.wire.node_report import NodeReport
@@ -43,8 +45,7 @@ PAGE_CUTS = 3.5
 NEXT_PAGE_BYTES = 512 << 10
 """A full page's successor lasts for that time and that many cuts, and is at least this large."""
 SHORTEST_SAMPLE_US = 50_000
-GOODBYE_SHARE = 0.3
-"""Of the time that closing may take, the servers get this much, however long a callback took."""
+CUT_OFF_BATCHES = 10
 
 _log = logging.getLogger("switchback")
 
@@ -64,11 +65,6 @@ class Stats(msgspec.Struct, frozen=True):
     """Recorded, and in no batch yet."""
 
 
-def goodbye_s(timeout_s: float | None, took_us: int) -> float | None:
-    """What is left of the time for closing, once control is restored."""
-    return timeout_s and max(timeout_s * GOODBYE_SHARE, timeout_s - took_us / SECOND_US)
-
-
 class Stream(GrantHolder):
     def __init__(
         self,
@@ -82,7 +78,7 @@ class Stream(GrantHolder):
         clock = link_config.clock
         super().__init__(link_config, spool)
         self.protect_itself()
-        self.recorder = Recorder(spool.new_page(0), lambda: call_soon(self.cut))
+        self.recorder = Recorder(spool.new_page(0), lambda: call_soon(self._cut_when_full))
         self.children: SlotWriters | None = None
         self.parent_watch: ParentWatch | None = None
         self.pending_children = PendingChildren(self._on_children_gone)
@@ -172,8 +168,8 @@ class Stream(GrantHolder):
         self.spool.folder.release()
         return False
 
-    def on_fix(self, fix: Fix) -> None:
-        super().on_fix(fix)
+    def on_time_bounds(self, time_bounds: TimeBounds) -> None:
+        super().on_time_bounds(time_bounds)
         self._pacer.review()
 
     def on_grant(self, grant: Grant) -> None:
@@ -224,7 +220,7 @@ class Stream(GrantHolder):
         self._changed.set()
         if self.flipper:
             self.flipper.poke()
-        if self._flip_reports and grant_state.fix and self._flip_reports.has_news:
+        if self._flip_reports and grant_state.time_bounds and self._flip_reports.has_news:
             self._call_soon(self._report_flips)
 
     def _review_serving(self) -> None:
@@ -282,8 +278,8 @@ class Stream(GrantHolder):
         report = CacheReport(node=own) if own.halts or own.asked is not None else None
         if self._flip_reports:
             report = self._flip_reports.report(self.grant_state, now_us, own, last=last)
-        if self.children and self.children.has_unwatched and (fix := self.grant_state.fix):
-            low_us = fix.at(now_us).low_us
+        if self.children and self.children.has_unwatched and (time_bounds := self.grant_state.time_bounds):
+            low_us = time_bounds.at(now_us).low_us
             report = msgspec.structs.replace(report or CacheReport(), unwatched_us=(low_us, low_us + 1))
         if self._serving.is_needed:
             self._review_serving()
@@ -299,8 +295,24 @@ class Stream(GrantHolder):
         if self.spool.origin.role != "cache" and not self._source.open_requests.is_measuring:
             self._source.open_requests.look_for_held()
         caught_up, watermark_us = self.link.caught_up, self.spool.progress.watermark_us
-        self.cut(heartbeat=caught_up)
+        if not self._skips_turn:
+            self.cut(heartbeat=caught_up)
         self._owes_heartbeat = not caught_up and self.spool.progress.watermark_us == watermark_us
+
+    @property
+    def _skips_turn(self) -> bool:
+        """Short blocks need frequent batches only while those can be sent. In a backlog each costs the owner
+        as much as thousands of rows, so a node that is cut off cuts as rarely as long blocks allow."""
+        is_cut_off = not self.link.connected and len(self.spool.backlog.entries) >= CUT_OFF_BATCHES
+        next_turn_us = self._clock.monotonic_us() + self.link.interval_us
+        return is_cut_off and next_turn_us - self._cut_us <= BATCH_INTERVAL_US
+
+    def _cut_when_full(self) -> None:
+        """A busy node that went its own way would cost its owner the commits that all others save."""
+        if self._pacer.gather_us and self.recorder.let_batch_grow():
+            self._pacer.come_early()
+        else:
+            self.cut()
 
     def _bytes_per(self, span_us: int) -> int:
         """At the rate since the last cut."""
@@ -314,9 +326,10 @@ class Stream(GrantHolder):
             self._warnings.review_losses(recorder)
             return
         now_us = self._clock.monotonic_us()
-        fix = self.grant_state.fix
+        time_bounds = self.grant_state.time_bounds
         old_page, old_number, next_page = recorder.page, progress.page, None
-        cut_bytes = min(self._bytes_per(self.link.interval_us), CUT_BYTES)
+        most_bytes = MOST_CUT_BYTES if self._pacer.gather_us else CUT_BYTES
+        cut_bytes = min(self._bytes_per(self.link.interval_us), most_bytes)
         if not (last or recorder.has_room(cut_bytes * 5 // 4)):
             wanted_bytes = max(self._bytes_per(PAGE_LASTS_US), int(PAGE_CUTS * cut_bytes), NEXT_PAGE_BYTES)
             next_page = spool.new_page(old_number + 1, wanted_bytes)
@@ -330,12 +343,12 @@ class Stream(GrantHolder):
         progress.read_bytes, progress.ended = recorder.page.read_bytes, last
         if table or apart or table.notes or dropped or next_page or heartbeat or last:
             until_us = min(now_us, self.children.complete_until_us) if self.children else now_us
-            low_us = fix.at(until_us).low_us if fix and until_us else None
+            low_us = time_bounds.at(until_us).low_us if time_bounds and until_us else None
             seq = progress.next_seq
             report = self._report(now_us, last) if table or apart or heartbeat or last else None
             spool.cut(table, low_us, even_if_empty=heartbeat, report=report, apart=apart)
             if self._flip_reports and report and report.driver and progress.next_seq > seq:
-                self._flip_reports.on_cut(report.driver, now_us, in_fleet_time=fix is not None)
+                self._flip_reports.on_cut(report.driver, now_us, in_fleet_time=time_bounds is not None)
                 self._reported_seq = seq if self._reported_seq is None else self._reported_seq
         if self.children:
             self.children.logged()
@@ -423,7 +436,7 @@ class Stream(GrantHolder):
     @property
     def informed(self) -> bool:
         """Whether it knows what to give a request. For any thread."""
-        return bool(self._closing or (self.grant_state.granted_us and self.grant_state.fix))
+        return bool(self._closing or (self.grant_state.granted_us and self.grant_state.time_bounds))
 
     def _applied(self) -> bool:
         if self._closing or not self.ready:
@@ -456,18 +469,13 @@ class Stream(GrantHolder):
         if not self._closing:
             self._closing = asyncio.create_task(self._close(timeout_s))
             self._closing.add_done_callback(lambda _: self._changed.set())
-        if self._owes_control():
-            await asyncio.wait([self._closing], timeout=timeout_s)
-        if self.flipper and self._owes_control() and not self._closing.done():
+        if await is_held_open(self._closing, self._owes_control, timeout_s) and self.flipper:
             _log.warning("The node stays open until on_flip has restored control. %s", self.flipper.failure)
             return False
         return await asyncio.shield(self._closing)
 
     def once_closed(self, work: Callable[[], object]) -> None:
-        if self._closing and not self._closing.done():
-            self._closing.add_done_callback(lambda _: work())
-        else:
-            work()
+        once_ended(self._closing, work)
 
     def _owes_control(self) -> bool:
         flipper, reports = self.flipper, self._flip_reports
@@ -499,7 +507,7 @@ class Stream(GrantHolder):
         if not self._keeps_its_arms:
             self._learn(self.grant_state._replace(experiments=()))
         timeout_s = await self._restore_control(timeout_s)
-        self.cut(heartbeat=self.grant_state.fix is not None or self._must_vouch, last=True)
+        self.cut(heartbeat=self.grant_state.time_bounds is not None or self._must_vouch, last=True)
         self.pending_children.forget()
         self._pacer.stop()
         finished = await self._deliver(self._tasks, timeout_s)

@@ -7,7 +7,7 @@ however late the next review comes. Times are on the monotonic clock until they 
 
 from typing import NamedTuple
 
-from switchback.clock import Fix
+from switchback.clock import TimeBounds
 from switchback.node.stamper import FOREVER_US, GrantState, decide
 from switchback.timing import IN_FLIGHT_US
 from switchback.wire.limits import MAX_GROUPS
@@ -59,11 +59,12 @@ class Vouching:
             self.review(self._grant_state, time_us)
         self._open = {name: span._replace(to_us=time_us) for name, span in self._open.items()}
 
-    def vouches(self, fix: Fix) -> tuple[Vouch, ...]:
+    def vouches(self, time_bounds: TimeBounds) -> tuple[Vouch, ...]:
         return tuple(
             Vouch(span.experiment, span.version, span.arm, from_us, to_us)
             for span in [*self._closed, *self._open.values()][-MAX_GROUPS:]
-            if (from_us := fix.at(span.from_us).high_us) < (to_us := fix.at(span.to_us).low_us)
+            if (from_us := time_bounds.at(span.from_us).high_us)
+            < (to_us := time_bounds.at(span.to_us).low_us)
         )
 
     def forget_before(self, time_us: int) -> None:

@@ -40,7 +40,9 @@ class Clients(SlotWriters):
         cut: Callable[[bool], None],
         source: RequestSource,
         machine: MachineClock,
+        own_key: bytes,
     ) -> None:
+        """With `own_key`, its clients sign their baggage until there is a grant."""
         super().__init__(spool, clock, cut)
         self.all: dict[str, Client] = {}
         """By the name of its file."""
@@ -50,11 +52,11 @@ class Clients(SlotWriters):
         """When it last had a client."""
         self.polled_us = 0
         """Every client that is running has answered a poll from then."""
-        self._source = source
+        self._source, self._own_key = source, own_key
         self._machine = machine
         self._slept_ns = machine.review()
         self.grant_state = GrantState()
-        self._posting = EMPTY
+        self._posting = posting_of(self.grant_state, self.used_us, self._keys)
         self._numbers = count()
         self._listed = Counter[str]()
         self._turned_away: dict[str, int] = {}
@@ -92,7 +94,7 @@ class Clients(SlotWriters):
 
     @property
     def _keys(self) -> Keys:
-        return Keys(self._source.signing_keys, self._source.caller_keys)
+        return Keys(self._source.signing_keys, (*self._source.caller_keys, self._own_key))
 
     @property
     def _floor_us(self) -> int:
@@ -131,7 +133,7 @@ class Clients(SlotWriters):
             client.post(posting_of(grant_state, now_us, self._keys), now_us)
         elif client.hello.applies:
             client.post(EMPTY, now_us)
-        elif (self.grant_state.fix and self.grant_state.granted_us) or client.is_untrusted(now_us):
+        elif (self.grant_state.time_bounds and self.grant_state.granted_us) or client.is_untrusted(now_us):
             client.post(self._posting, now_us)
 
     def _look(self) -> None:

@@ -25,6 +25,7 @@ from switchback.relay.callbacks import Callbacks
 from switchback.relay.client import Client
 from switchback.relay.clients import Clients
 from switchback.relay.clock import MachineClock
+from switchback.wire.caller_keys import caller_key, token_hash
 
 POLL_WAIT_S = 0.05
 REVIEW_EVERY_S = 0.2
@@ -34,7 +35,10 @@ class RelayStream(Stream):
     def __init__(self, link_config: LinkConfig, spool: Spool, machine: MachineClock) -> None:
         clock, self._loop = link_config.clock, asyncio.get_running_loop()
         super().__init__(link_config, spool, RequestSource(clock), self._loop.call_soon)
-        self.clients = Clients(spool, clock, lambda hurry: self.cut(hurry=hurry), self._source, machine)
+        own_key = caller_key(link_config.cluster, token_hash(link_config.token))
+        self.clients = Clients(
+            spool, clock, lambda hurry: self.cut(hurry=hurry), self._source, machine, own_key
+        )
         self.children = self.clients
         self.old_tables_end_us = 0
 
@@ -81,7 +85,7 @@ class RelayStream(Stream):
     def review_callbacks(self) -> None:
         if self._flip_reports:
             self._flip_reports.review(self.grant_state, self._clock.monotonic_us())
-            if self.grant_state.fix and self._flip_reports.has_news:
+            if self.grant_state.time_bounds and self._flip_reports.has_news:
                 self._call_soon(self._report_flips)
 
     def receive(self, client: Client, message: protocol.FromClient) -> None:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from switchback.clock import SECOND_US
+from switchback.node.integrations.fingerprints import fingerprints_of
 from switchback.node.relayed.protocol import TABLE_BYTES, PostedChoice, PostedSpan, PostedTable
 from switchback.node.shared_memory import framed
 from switchback.node.stamper import FOREVER_US, GrantState, decide
@@ -34,18 +35,22 @@ _NO_KEYS = Keys()
 
 
 def table_of(grant_state: GrantState, now_us: int, keys: Keys = _NO_KEYS) -> PostedTable:
-    table = PostedTable(fix=grant_state.fix, signing_keys=keys.signing, caller_keys=keys.callers)
+    table = PostedTable(
+        time_bounds=grant_state.time_bounds, signing_keys=keys.signing, caller_keys=keys.callers
+    )
+    table.fleet_lead_us = grant_state.time_bounds.offset_us if grant_state.time_bounds else None
     at_us, before = now_us, None
-    while grant_state.fix and grant_state.granted_us and at_us < now_us + COVERED_US:
+    while grant_state.time_bounds and grant_state.granted_us and at_us < now_us + COVERED_US:
         decisions, at_us = decide(grant_state, at_us)
         if decisions != before:
-            span, before = PostedSpan(0, [], []), decisions
+            stamps = tuple(each.stamp for each in decisions.values() if each.stamp)
+            span = PostedSpan(0, list(map(msgspec.structs.astuple, stamps)), [], fingerprints_of(stamps))
+            before = decisions
             table.spans.append(span)
-            for name, (stamp, own, _) in decisions.items():
+            for name, (_, own, _) in decisions.items():
                 if (choice := PostedChoice(name, own.arm, own.name, own.settings)) not in table.choices:
                     table.choices.append(choice)
                 span.choices.append(table.choices.index(choice))
-                span.stamps += [msgspec.structs.astuple(stamp)] if stamp else []
         table.spans[-1].until_ns = min(at_us, FOREVER_US >> 1) * 1000
     return table
 

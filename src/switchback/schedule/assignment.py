@@ -7,31 +7,45 @@ share feels the change as it would a launch. A round is two long holds, one on e
 shows what is left once slow carry-over has passed.
 
 The default coin, `staged`, starts with a ramp: in the first pair only the quietest tenth of the traffic
-flips, and the second is on the matches' tosses. After that every toss is the fleet's, since only the whole
-fleet can show what a launch does to something shared. Stretches of short pairs take turns with rounds, and
-every fifth round holds treatment for four days, to show slow harm. Treatment comes first in that
-one, so the flip back shows whether a harm was its doing. The seed shakes every length, so that no flip is
-tied to an hour of the day. Under `matched`, each match puts one cluster in each half of the fleet, and the
-halves run that same schedule on opposite arms.
+flips. Pairs on the matches' tosses follow. After that every toss is the fleet's, since only the whole fleet
+can show what a launch does to something shared. Stretches of short pairs take turns with rounds, and one
+round in each two weeks holds treatment for four days, to show slow harm. Treatment comes first in that one.
+The seed shakes every length, so that no flip is tied to an hour of the day. The stored layout says the rest:
 
-That is layout 2. In layout 1, lengths are fixed, every fourth round of `staged` is long on both arms, and
-`matched` holds each match in one round of four, as `fleet` does in either. Under `mixed`, most short pairs
-are on the fleet's toss, and the rounds take each kind of toss in turn.
+3. The matches' tosses last some hours, and show the direct effect. A few of the fleet's pairs then show any
+   large loss through something shared. The longest hold comes next, so that slow and rare harm have had their
+   time when the estimate is ready. Later holds take turns with no toss, since two in a row on one arm waste a
+   flip. A `variant` has other lengths and another order, so that it can be told from its neighbours.
+2. One pair is on the matches' tosses, and the longest hold is in the fifth round. Under `matched`, each match
+   puts one cluster in each half of the fleet, and the halves run that same schedule on opposite arms.
+1. Lengths are fixed, every fourth round of `staged` is long on both arms, and `matched` holds each match in
+   one round of four, as `fleet` does in any layout.
+
+With `groups`, the ramp takes whole groups. Two sides then run layout 2 on opposite arms, with their longest
+holds in the second round. Short pairs are twice as many, and of each two, a toss picks one to run together.
+
+Quiet pairs are on control under any coin. The first short pairs wait for them, and `holds` moves the rounds.
+
+Under `mixed`, most short pairs are on the fleet's toss, and the rounds take each kind of toss in turn.
 
 Every toss is a byte of a BLAKE3 stream named by the seed, the experiment and the match. A running experiment
 must get the same arms from every later release, so nothing here may change what it returns.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
 from itertools import accumulate
+from operator import attrgetter, itemgetter, xor
 from typing import Literal, NamedTuple
 
 import msgspec
 from blake3 import blake3
 
 from switchback.errors import InputError
+from switchback.schedule import groups
+from switchback.schedule.holds import LONG, HeldRound, Lengths, after_free, laid_around
+from switchback.spans import Spans, length
 
 Coin = Literal["staged", "mixed", "matched", "fleet", "independent"]
 
@@ -55,25 +69,41 @@ LONG_ROUND_EVERY = 4
 LONG_HOLD = 3.25
 """Times the usual hold. By default the first long round ends just before 14 days do."""
 
-Layout = Literal[1, 2]
-NEWEST_LAYOUT: Layout = 2
+Layout = Literal[1, 2, 3]
 OPENING, STRETCH, USUAL_HOLD, LONGEST_HOLD, AFTER_LONGEST, SHAKE = 2 / 3, 1 / 4, 7 / 4, 8, 4, 1 / 12
 """The lengths of layout 2, in times to settle. By default two rounds take 4 days, and all five take 14."""
 LAST_SHAKE = 1 / 3
 """The flip that ends the longest hold comes up to this much later."""
 USUAL_ROUNDS = 4
+DIRECT, TOGETHER, FIRST_HOLD, AFTER_FIRST, LATER_HOLD, LATER_ROUNDS = (
+    5 / 6,
+    1 / 3,
+    35 / 4,
+    11 / 4,
+    31 / 12,
+    15.5,
+)
+"""The lengths of layout 3, in the same unit. The last is that of all its usual rounds together."""
+VARIANT_HOLDS = (5 / 4, 13 / 4)
+MIN_OPENING_PAIRS = 8
+"""For either part of its opening. Numbers need six, and some may be lost."""
+LONGEST_DIRECT, SHORTEST_RUN = 2, 14
+"""It is for runs that show the direct effect within a day, and last a week."""
+MIN_GROUPS_OPENING_BLOCKS = 28
+"""Enough for the ramp, and for six pairs of each kind."""
 UNEVEN_HALVES = 0.05
 """Of the traffic. Halves that had to be more alike would be the same in every experiment."""
 
 _CONTEXT = "switchback 2027-01-05 assignment v1"
 
 
-class HeldRound(NamedTuple):
-    number: int
-    start: int
-    hold: int
-    second_hold: int
-    """Its first block, and the blocks of each of its two holds."""
+class _Variant(NamedTuple):
+    hold: float
+    """The usual one, in times to settle."""
+    rounds: int
+    longest_after: int = 0
+    """So many of those usual rounds come before the longest hold."""
+    first_arm: int = 1
 
 
 class Design(msgspec.Struct, frozen=True, dict=True):
@@ -94,10 +124,43 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     ramp_block: int = 0
     """Under the staged coin, the even block at which the fleet first meets this treatment."""
     layout: Layout = 1
+    variant: int = 0
+    """Of layout 3. The first has the soonest verdict."""
+    groups: dict[str, tuple[str, ...]] = {}
+    """Only under the staged coin. See `schedule.groups`."""
+    quiet: Spans = ()
+    """Whole pairs of blocks."""
+
+    def newly_laid_out(self) -> "Design":
+        """With the newest layout that suits it. That is the first, if no other would change its arms."""
+        third, second, first = (msgspec.structs.replace(self, layout=each) for each in (3, 2, 1))
+        free_us = (self.blocks - length(self.quiet)) * self.block_us
+        has_time = free_us >= SHORTEST_RUN * DEFAULT_HOLD_US - 2 * self.block_us
+        is_soon = 0 < 2 * third.direct_pairs * self.block_us <= LONGEST_DIRECT * DEFAULT_HOLD_US
+        if has_time and is_soon and len(self.weights) > 1:
+            return third
+        return second if second.is_shaken else first
+
+    @cached_property
+    def direct_pairs(self) -> int:
+        """The pairs from the ramp on in which clusters run opposite arms. 0 unless layout 3 applies."""
+        is_staged = self.coin == "staged" and not self.groups
+        if not (self.layout == 3 and is_staged and self.is_shaken and self._has_long_round):
+            return 0
+        return max(self._in_pairs(DIRECT) // 2, MIN_OPENING_PAIRS)
+
+    def after_ramp(self, pairs: int) -> int:
+        """The pair that comes so many after the ramp's own. Quiet ones do not count."""
+        return after_free(self.quiet, self.ramp_block, 2 * pairs) // 2
+
+    @property
+    def opening_pairs(self) -> int:
+        """The `direct_pairs`, and the quiet ones among them."""
+        return self.direct_pairs and self.after_ramp(self.direct_pairs - 1) + 1 - self.ramp_block // 2
 
     @cached_property
     def is_shaken(self) -> bool:
-        """Whether layout 2 applies. It leaves stated holds of the whole fleet, and runs with none, alone."""
+        """Whether layout 2 or 3 applies. Both leave stated holds of the fleet, and runs with none, alone."""
         if self.layout == 1 or self.settles_in_washout:
             return False
         if self.coin == "matched" and len(self.weights) > 1:
@@ -106,10 +169,12 @@ class Design(msgspec.Struct, frozen=True, dict=True):
 
     @cached_property
     def second_half(self) -> frozenset[str]:
-        """The clusters that always run the opposite arm to the others. Empty unless the fleet is in halves.
+        """The clusters that hold the opposite arm to the others. Empty unless the fleet is in halves.
 
         Each match is tossed, unless the quieter matches could then not even out the halves' traffic.
         """
+        if self.groups:
+            return groups.second_side(self.groups, self.weights)
         if not (self.is_shaken and self.coin == "matched"):
             return frozenset()
         gaps = [
@@ -137,6 +202,8 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def first_treated(self) -> frozenset[str]:
         """Under the staged coin, the clusters that flip in the first pair."""
+        if self.groups:
+            return groups.quietest(self.groups, self.weights, RAMP_SHARE)
         quietest = [cluster for match in self.matches[::-1] for cluster in match[::-1]]
         totals = list(accumulate(self.weights[cluster] for cluster in quietest))
         return frozenset(quietest[: max(bisect_right(totals, RAMP_SHARE * totals[-1] * (1 + 1e-9)), 1)])
@@ -164,19 +231,21 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     def longest_hold_blocks(self) -> int:
         """No hold is longer, though a short run may have none so long."""
         if self.is_shaken:
-            longest = self._in_pairs(LONGEST_HOLD + LAST_SHAKE) if self._has_long_round else self.hold_blocks
+            first = FIRST_HOLD if self.direct_pairs else LONGEST_HOLD
+            longest = self._in_pairs(first + LAST_SHAKE) if self._has_long_round else self.hold_blocks
             return longest + 2 * self._shake_pairs
         grows = self._holds_fleet and self.hold_us is None and self.settles_blocks == self._default_settles
         return int(LONG_HOLD * self.hold_blocks) // 2 * 2 if grows else self.hold_blocks
-
-    @property
-    def round_starts(self) -> list[int]:
-        return [each.start for each in self.rounds()]
 
     def rounds(self, first_block: int = 0, end_block: int | None = None) -> Iterator[HeldRound]:
         """Those that touch these blocks, in order."""
         end_block = self.blocks if end_block is None else end_block
         if not (hold := self.hold_blocks):
+            return
+        if self.quiet:
+            laid = self._around_quiet
+            first = bisect_right(laid, first_block, key=attrgetter("end"))
+            yield from laid[first : bisect_left(laid, end_block, key=attrgetter("start"))]
             return
         if self.is_shaken:
             yield from self._shaken_rounds(first_block, end_block)
@@ -188,27 +257,84 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         for number in range(bisect_right(starts, first_block - 2 * hold), bisect_left(starts, end_block)):
             yield HeldRound(number, starts[number], hold, hold)
 
+    @cached_property
+    def _around_quiet(self) -> list[HeldRound]:
+        if not (usual := list(msgspec.structs.replace(self, quiet=()).rounds())):
+            return []
+        opened = after_free(self.quiet, self.ramp_block, usual[0].start - self.ramp_block)
+        hold = self.hold_blocks
+        most = 2 * int(LONG * hold / 2) if self.is_shaken and self.hold_us is None else hold
+        return laid_around(
+            usual, self.quiet, opened, self.blocks, Lengths(self.shortest_hold_blocks, hold, most)
+        )
+
+    @property
+    def shortest_hold_blocks(self) -> int:
+        return min(self.hold_blocks, self.settles_blocks)
+
+    @property
+    def lost_its_holds(self) -> bool:
+        """Whether only its quiet times keep it from holding its busiest cluster."""
+        has, had = (
+            bool(rounds_of(each, self.matches[0][0], 0, self.blocks))
+            for each in (self, msgspec.structs.replace(self, quiet=()))
+        )
+        return had and not has
+
     def _shaken_rounds(self, first_block: int, end_block: int) -> Iterator[HeldRound]:
         """They come in cycles of one length, whose last stretch takes up what the shaking leaves."""
         stretch, shake = max(self._in_pairs(STRETCH), SHORTEST_HOLD_BLOCKS), self._shake_pairs
-        cycle = self._cycle
+        stretch, cycle = stretch * (2 if self.groups else 1), self._cycle
         period = sum(sum(holds) + stretch for holds in cycle) + 2 * shake
-        opened = self.ramp_block + max(self._in_pairs(OPENING) - 2 * shake, MIN_OPENING_BLOCKS)
+        opened = self.ramp_block + self._shaken_opening
         for turn in range(max(first_block - opened, 0) // period, self.blocks):
             delay, first, second, last = _draw(self, "shake", 4 * turn, 4)
             # Each round is as much shorter as its neighbour is longer.
             more = [sign * (lot % (2 * shake + 1) - shake) for lot in (first, second) for sign in (2, -2)]
+            more = [*more[: (len(cycle) - 1) // 2 * 2], *[0] * len(cycle)][: len(cycle) - 1]
+            more.insert(self._rounds_before_longest, 0)
             start = opened + turn * period + 2 * (delay % (2 * shake + 1))
-            for place, (holds, extra) in enumerate(zip(cycle, (*more[: len(cycle) - 1], 0), strict=True)):
+            for place, (holds, extra) in enumerate(zip(cycle, more, strict=True)):
                 later = 2 * (last % (self._in_pairs(LAST_SHAKE) // 2 + 1)) * (holds[0] > holds[1])
                 hold, after = _fitted(
                     holds[0] + extra + later, holds[1] + extra - later, self.hold_blocks, self.blocks - start
                 )
-                if after < min(self.hold_blocks, self.settles_blocks) or start >= end_block:
+                if after < self.shortest_hold_blocks or start >= end_block:
                     return
                 if start + hold + after > first_block:
                     yield HeldRound(turn * len(cycle) + place, start, hold, after)
                 start += sum(holds) + 2 * extra + stretch
+
+    @property
+    def _rounds_before_longest(self) -> int:
+        if self.direct_pairs:
+            return self._variant.longest_after
+        return 1 if self.groups else len(self._cycle) - 1
+
+    @property
+    def _shaken_opening(self) -> int:
+        """The fewest blocks before the first round."""
+        if self.groups:
+            return max(self._in_pairs(2 * OPENING) - 2 * self._shake_pairs, MIN_GROUPS_OPENING_BLOCKS)
+        if self.direct_pairs:
+            return 2 * self.direct_pairs + max(self._in_pairs(TOGETHER), 2 * MIN_OPENING_PAIRS)
+        return max(self._in_pairs(OPENING) - 2 * self._shake_pairs, MIN_OPENING_BLOCKS)
+
+    @cached_property
+    def _variant(self) -> _Variant:
+        length, place, arm = _draw(self, "variant", 3 * self.variant, 3)
+        shortest, longest = VARIANT_HOLDS
+        hold = shortest + (longest - shortest) * length / 256 if self.variant else LATER_HOLD
+        rounds = round(LATER_ROUNDS / (2 * hold + STRETCH))
+        return (
+            _Variant(hold, rounds, place % (rounds + 1), arm & 1) if self.variant else _Variant(hold, rounds)
+        )
+
+    def first_arm(self, held: HeldRound) -> int | None:
+        """None if a toss decides it. Across a quiet time, two holds in a row on one arm waste no flip."""
+        if held.hold > held.second_hold:
+            return 1
+        return self._variant.first_arm if self.direct_pairs and not held.gap else None
 
     @property
     def _cycle(self) -> list[tuple[int, int]]:
@@ -216,6 +342,12 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         usual, longest = (self.hold_blocks, self.hold_blocks), self._in_pairs(LONGEST_HOLD)
         if not self._has_long_round:
             return [usual] * (USUAL_ROUNDS + 1)
+        if self.direct_pairs:
+            _, rounds, before, _ = self._variant
+            long_round = self._in_pairs(FIRST_HOLD), self._in_pairs(AFTER_FIRST)
+            return [*[usual] * before, long_round, *[usual] * (rounds - before)]
+        if self.groups:
+            return [usual, (longest, longest), usual]
         if self.coin == "matched":
             return [*[usual] * (USUAL_ROUNDS // 2), (longest, longest)]
         return [*[usual] * USUAL_ROUNDS, (longest, self._in_pairs(AFTER_LONGEST))]
@@ -235,7 +367,7 @@ class Design(msgspec.Struct, frozen=True, dict=True):
 
     def _staged_rounds(self, first_block: int, end_block: int) -> Iterator[HeldRound]:
         """The last is shortened to fit, and the stretches move each round to other hours of the day."""
-        hold, least = self.hold_blocks, min(self.hold_blocks, self.settles_blocks)
+        hold, least = self.hold_blocks, self.shortest_hold_blocks
         stretch = max(hold // 8 * 2, SHORTEST_HOLD_BLOCKS)
         holds = [*[hold] * (LONG_ROUND_EVERY - 1), self.longest_hold_blocks]
         period = sum(2 * each + stretch for each in holds)
@@ -263,7 +395,8 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     @property
     def _opening(self) -> int:
         """The blocks before the first round."""
-        return max(self.hold_blocks // 4 * 2, MIN_OPENING_BLOCKS if self._holds_fleet else MIN_STRETCH_BLOCKS)
+        least = MIN_OPENING_BLOCKS if self._holds_fleet else MIN_STRETCH_BLOCKS
+        return max(self.hold_blocks // 4 * 2, MIN_GROUPS_OPENING_BLOCKS if self.groups else least)
 
     @property
     def _holds_fleet(self) -> bool:
@@ -285,7 +418,7 @@ class Design(msgspec.Struct, frozen=True, dict=True):
 
     def _default_hold_blocks(self) -> int:
         if self.is_shaken:
-            return self._in_pairs(USUAL_HOLD)
+            return self._in_pairs(self._variant.hold if self.direct_pairs else USUAL_HOLD)
         if self._holds_fleet:
             return 2 * self.settles_blocks if self._fits_a_round else 0
         if self.coin in ("staged", "mixed"):
@@ -296,7 +429,10 @@ class Design(msgspec.Struct, frozen=True, dict=True):
 
     @property
     def _fits_a_round(self) -> bool:
-        return self.blocks >= max(self.settles_blocks, MIN_OPENING_BLOCKS) + 2 * self.settles_blocks
+        opening = max(self.settles_blocks, MIN_OPENING_BLOCKS)
+        if self.groups:
+            opening = self._shaken_opening + 4 * self._shake_pairs
+        return self.blocks >= opening + 2 * self.settles_blocks
 
     def _mixed_hold_blocks(self) -> int:
         """Twice the time to settle if eight such holds fit, else that time. A brief experiment has none."""
@@ -332,14 +468,29 @@ def arms(design: Design, cluster: str, first_block: int, count: int) -> bytes:
     """The arm of each of `count` blocks, a byte each: 0 for control and 1 for treatment."""
     if count <= 0:
         return b""
+    return quieted(design.quiet, first_block, _tossed_arms(design, cluster, first_block, count))
+
+
+def quieted(quiet: Spans, first_block: int, tossed: bytes) -> bytes:
+    """These arms, but for control in the quiet blocks."""
+    result = bytearray(tossed)
+    for first, end in quiet[bisect_right(quiet, first_block, key=itemgetter(1)) :]:
+        if first >= first_block + len(result):
+            break
+        _fill(result, first - first_block, end - first, 0)
+    return bytes(result)
+
+
+def _tossed_arms(design: Design, cluster: str, first_block: int, count: int) -> bytes:
     if design.coin == "independent":
         return _draw(design, f"block/{cluster}", first_block, count).translate(_LOW_BIT[0])
     if design.coin in ("staged", "mixed") or design.is_shaken:
         own = _mixed_arms(design, cluster, first_block, first_block + count)
+        if design.groups and cluster in design.second_half:
+            return _on_the_second_side(design, own, first_block)
         return own.translate(_LOW_BIT[cluster in design.second_half])
 
-    index = design.match_of[cluster]
-    leader = "" if design.coin == "fleet" else design.matches[index][0]
+    leader = "" if design.coin == "fleet" else design.matches[design.match_of[cluster]][0]
     side = int(design.coin == "matched" and cluster != leader)
     first_pair = first_block // 2
     pairs = (first_block + count + 1) // 2 - first_pair
@@ -349,10 +500,8 @@ def arms(design: Design, cluster: str, first_block: int, count: int) -> bytes:
     result[1::2] = tosses.translate(_LOW_BIT[1 - side])
     result = result[first_block % 2 :][:count]
 
-    hold, end = design.hold_blocks, first_block + count
-    for held in held_rounds(design, index, first_block, end):
-        arm = _LOW_BIT[side][_draw(design, f"hold/{leader}", held, 1)[0]]
-        _hold(result, 2 * held * hold - first_block, hold, hold, arm)
+    for held in rounds_of(design, cluster, first_block, first_block + count):
+        _hold(result, first_block, held, _LOW_BIT[side][_draw(design, f"hold/{leader}", held.number, 1)[0]])
     return bytes(result)
 
 
@@ -366,17 +515,31 @@ def _mixed_arms(design: Design, cluster: str, first_block: int, end_block: int) 
         orders[at - first_pair] = own[at - first_pair]
     result = bytearray(2 * pairs)
     result[0::2], result[1::2] = orders, orders.translate(_LOW_BIT[1])
-    ramp = design.ramp_block - 2 * first_pair
+    ramp = 2 * (design.after_ramp(0) - first_pair)
     if design.coin == "staged" and 0 <= ramp < len(result) and cluster not in design.first_treated:
         result[ramp : ramp + 2] = bytes(2)
     result = result[first_block % 2 :][: end_block - first_block]
 
-    for number, start, hold, after in design.rounds(first_block, end_block):
-        whole = _is_fleet_round(design, number)
+    for held in design.rounds(first_block, end_block):
+        whole = _is_fleet_round(design, held.number)
         stream, side = ("hold/", _LOW_BIT[0]) if whole else (f"hold/{leader}", as_match)
-        first_arm = 1 if hold > after else side[_draw(design, stream, number, 1)[0]]
-        _hold(result, start - first_block, hold, after, first_arm)
+        if (first_arm := design.first_arm(held)) is None:
+            first_arm = side[_draw(design, stream, held.number, 1)[0]]
+        _hold(result, first_block, held, first_arm)
     return bytes(result)
+
+
+def _on_the_second_side(design: Design, of_first: bytes, first_block: int) -> bytes:
+    """The opposite arms, except in the ramp and in the short pairs that the groups run together."""
+    end_block = first_block + len(of_first)
+    first_four, fours = first_block // 4, -(-end_block // 4) - first_block // 4
+    lots = _draw(design, "together", first_four, fours)
+    opposite = bytearray(b"".join(_TWO_PAIRS[lot & 1] for lot in lots)[first_block % 4 :][: len(of_first)])
+    for held in design.rounds(first_block, end_block):
+        for start, count in held.holds:
+            _fill(opposite, start - first_block, count, 1)
+    _fill(opposite, 2 * design.after_ramp(0) - first_block, 2, 0)
+    return bytes(map(xor, of_first, opposite))
 
 
 def on_fleet_toss(design: Design, first_block: int, end_block: int) -> list[bool]:
@@ -384,18 +547,18 @@ def on_fleet_toss(design: Design, first_block: int, end_block: int) -> list[bool
     if design.coin not in ("staged", "mixed") and not design.is_shaken:
         return [design.coin == "fleet"] * (end_block - first_block)
     matched = set(_matched_pairs(design, first_block // 2, (end_block + 1) // 2))
-    flags = [block // 2 not in matched for block in range(first_block, end_block)]
-    for number, start, hold, after in design.rounds(first_block, end_block):
-        low, high = max(start - first_block, 0), min(start - first_block + hold + after, len(flags))
-        flags[low:high] = [_is_fleet_round(design, number)] * (high - low)
-    return flags
+    flags = bytearray(block // 2 not in matched for block in range(first_block, end_block))
+    for held in design.rounds(first_block, end_block):
+        for start, count in held.holds:
+            _fill(flags, start - first_block, count, _is_fleet_round(design, held.number))
+    return list(map(bool, flags))
 
 
-def _matched_pairs(design: Design, first_pair: int, end_pair: int) -> tuple[int, ...]:
+def _matched_pairs(design: Design, first_pair: int, end_pair: int) -> Sequence[int]:
     if design.coin == "mixed":
         return _rotating_pairs(first_pair, end_pair)
-    second = design.ramp_block // 2 + 1
-    return (second,) * (first_pair <= second < end_pair and design.coin == "staged")
+    end = design.after_ramp((design.direct_pairs or 2) * (design.coin == "staged" and not design.groups))
+    return range(max(design.after_ramp(0) + 1, first_pair), min(end, end_pair))
 
 
 @lru_cache(maxsize=16)
@@ -408,31 +571,35 @@ def _rotating_pairs(first_pair: int, end_pair: int) -> tuple[int, ...]:
 
 
 def _is_fleet_round(design: Design, number: int) -> bool:
+    if design.groups:
+        return True
     return (design.coin != "mixed" or number % 2 == 1) and not design.settles_in_washout
 
 
-def _hold(result: bytearray, start: int, hold: int, after: int, first_arm: int) -> None:
-    """Write the part of a round that falls inside `result`."""
-    for half in (0, 1):
-        low, high = max(start + half * hold, 0), min(start + hold + half * after, len(result))
-        if low < high:
-            result[low:high] = bytes([first_arm ^ half]) * (high - low)
+def _hold(result: bytearray, first_block: int, held: HeldRound, first_arm: int) -> None:
+    for half, (start, count) in enumerate(held.holds):
+        _fill(result, start - first_block, count, first_arm ^ half)
 
 
-def held_rounds(design: Design, match: int, first_block: int, end_block: int) -> range:
-    """Under the matched and fleet coins: the numbers of the match's held rounds that touch these blocks."""
-    length = 2 * design.hold_blocks
-    if not length:
-        return range(0)
+def _fill(result: bytearray, start: int, count: int, value: int) -> None:
+    """Write the part that falls inside `result`."""
+    if (low := max(start, 0)) < (high := min(start + count, len(result))):
+        result[low:high] = bytes([value]) * (high - low)
+
+
+def rounds_of(design: Design, cluster: str, first_block: int, end_block: int) -> list[HeldRound]:
+    """Those that hold the cluster, and touch these blocks."""
+    rounds = list(design.rounds(first_block, end_block))
+    if not rounds or design.coin not in ("matched", "fleet") or design.is_shaken:
+        return rounds
     # Each four matches in order of traffic take their turns in a seeded order.
+    match = design.match_of[cluster]
     lots = _draw(design, "turn", match // ROTATION * ROTATION * 8, ROTATION * 8)
     turn = sorted(range(ROTATION), key=lambda i: lots[8 * i : 8 * i + 8])[match % ROTATION]
-    first = first_block // length
-    return range(
-        first + (turn - first) % ROTATION, min(-(-end_block // length), design.blocks // length), ROTATION
-    )
+    return [each for each in rounds if each.number % ROTATION == turn]
 
 
+_TWO_PAIRS = b"\0\0\1\1", b"\1\1\0\0"
 _LOW_BIT = tuple(bytes((byte & 1) ^ side for byte in range(256)) for side in (0, 1))
 
 

@@ -13,34 +13,36 @@ import msgspec
 
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
-from switchback.schedule import candidates
+from switchback.schedule import candidates, quiet
+from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.experiment import MIN_PAIRS, MINUTE_US, Experiment
 from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.grants import frozen, lease_us
+from switchback.schedule.groups import group_of
 from switchback.schedule.implied import without_implied
 from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import check_counters, check_sealing_rate, refuse, with_like_arms
 from switchback.schedule.screen import Step
 from switchback.schedule.versions import (
     GUARDED_FORMAT,
+    ExperimentRecord,
     Gap,
     GapCause,
     HaltingVerdict,
-    History,
     Loss,
     SetAside,
     Suspension,
     Trip,
     Version,
 )
-from switchback.spans import minus
+from switchback.spans import Spans, minus
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.limits import MAX_EXPERIMENTS
 
 START_MARGIN_US = SECOND_US // 2
 MAX_VERSIONS = 100
-MAX_HISTORY_BYTES = 1_000_000
+MAX_RECORD_BYTES = 1_000_000
 """etcd takes 1.5 MiB in one request."""
 MAX_SUSPENSIONS_BYTES = 250_000
 """About a thousand. Past this, those of the fewest clusters are forgotten, oldest first, once explained."""
@@ -66,6 +68,9 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     end_us: int
     webhook_changed: bool = False
     disk: DiskForecast | None = None
+    coin: Coin | None = None
+    """After a create. For a shared target the servers choose it."""
+    quiet_blocks: Spans = ()
 
     @classmethod
     def of(cls, version: Version, changed: bool) -> "Change":
@@ -79,6 +84,7 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
             effective_us=experiment.start_of(version.first_block),
             blocks=experiment.blocks,
             end_us=experiment.end_us,
+            quiet_blocks=experiment.quiet_blocks,
         )
 
 
@@ -92,29 +98,35 @@ class SetAsideChange(msgspec.Struct, frozen=True):
 
 
 def create(
-    histories: Mapping[str, History], experiment: Experiment, now_us: int, author: str, request: str
-) -> tuple[History, Change]:
-    experiment = _with_ramp_at(_with_usable_arms(experiment, histories.get(experiment.name)), 0)
-    if history := histories.get(experiment.name):
-        if retried := first_answer(history, experiment, request):
-            return history, retried
-        if history.halted_us is None and _say_the_same(history.experiment, experiment):
-            return history, Change.of(history.versions[-1], changed=False)
-        state = history.state(now_us)
-        fix = "Use `switchback edit` to change it, or choose" if state in ("waiting", "running") else "Choose"
+    records: Mapping[str, ExperimentRecord], experiment: Experiment, now_us: int, author: str, request: str
+) -> tuple[ExperimentRecord, Change]:
+    experiment = _with_ramp_at(_with_usable_arms(experiment, records.get(experiment.name)), 0)
+    if record := records.get(experiment.name):
+        if retried := first_answer(record, experiment, request):
+            return record, retried
+        if record.halted_us is None and _say_the_same(record.tested.experiment, experiment):
+            return record, Change.of(record.versions[-1], changed=False)
+        state = record.state(now_us)
+        remedy = (
+            "Use `switchback edit` to change it, or choose" if state in ("waiting", "running") else "Choose"
+        )
         raise refuse(
-            "name", f"{history.name} already exists ({state}), and names are never reused. {fix} a new name."
+            "name",
+            f"{record.name} already exists ({state}), and names are never reused. {remedy} a new name.",
         )
     check_sealing_rate(experiment)
     check_counters(experiment)
     _check_start(experiment, now_us)
-    return _admitted(histories, History.begin(candidates.opened(experiment), now_us, author, request), now_us)
+    quiet.check_room(experiment.design)
+    return admitted(
+        records, ExperimentRecord.begin(candidates.opened(experiment), now_us, author, request), now_us
+    )
 
 
 def edit(
-    histories: Mapping[str, History], experiment: Experiment, now_us: int, author: str, request: str
-) -> tuple[History, Change]:
-    stored = histories[experiment.name]
+    records: Mapping[str, ExperimentRecord], experiment: Experiment, now_us: int, author: str, request: str
+) -> tuple[ExperimentRecord, Change]:
+    stored = records[experiment.name]
     experiment = _with_usable_arms(experiment, stored)
     if retried := first_answer(stored, experiment, request):
         return stored, retried
@@ -122,106 +134,118 @@ def edit(
         raise InputError(f"A restore has paused {stored.name}. Run `switchback resume {stored.name}` first.")
     if stored.halted_us is not None:
         raise InputError(f"{stored.name} was halted, which is final. Create an experiment with a new name.")
-    if _say_the_same(stored.experiment, experiment):
+    if _say_the_same(stored.tested.experiment, experiment):
         return stored, Change.of(stored.versions[-1], changed=False)
+    _check_not_launched(stored)
     check_sealing_rate(experiment, stored.experiment)
     check_counters(experiment, stored.experiment)
     # After an outage the horizon may lie in the past. It catches up first, in the same write.
-    history = frozen(stored, now_us)
-    if history.horizon == 0:
+    record = frozen(stored, now_us)
+    if record.horizon == 0:
         _check_start(experiment, now_us)
     else:
-        _check_frozen_part(history, experiment, now_us)
+        _check_frozen_part(record, experiment, now_us)
     before = stored.experiment
     _check_set_asides(stored, experiment)
-    same = before.settings_key == experiment.settings_key and before.coin == experiment.coin
-    experiment = _with_ramp_at(experiment, before.ramp_block if same else history.horizon)
-    experiment = (
-        candidates.continued(before, experiment) if history.horizon else candidates.opened(experiment)
-    )
-    return _admitted(histories, history.extended(experiment, now_us, author, request), now_us)
+    same = before.settings_key == experiment.settings_key and before.tossing == experiment.tossing
+    if same and record.horizon:
+        _check_nobody_moves(before, experiment)
+    experiment = _with_ramp_at(experiment, before.ramp_block if same else record.horizon)
+    experiment = quiet.from_horizon(experiment, before, record.horizon)
+    if experiment.quiet_blocks != before.quiet_blocks:
+        quiet.check_room(experiment.design)
+    experiment = candidates.continued(before, experiment) if record.horizon else candidates.opened(experiment)
+    return admitted(records, record.extended(experiment, now_us, author, request), now_us)
 
 
-def take_step(stored: History, taken: int, step: Step, now_us: int) -> History:
+def take_step(stored: ExperimentRecord, taken: int, step: Step, now_us: int) -> ExperimentRecord:
     """A screen's next step, from the horizon on. Nothing changes if another has followed those `taken`."""
-    history, experiment = frozen(stored, now_us), stored.experiment
+    record, experiment = frozen(stored, now_us), stored.experiment
     is_next = experiment.screen and len(experiment.screen.steps) == taken
-    if not is_next or stored.state(now_us) != "running" or history.horizon == experiment.blocks:
+    if not is_next or stored.state(now_us) != "running" or record.horizon == experiment.blocks:
         return stored
-    step = msgspec.structs.replace(step, first_block=history.horizon)
-    return history.extended(candidates.stepped(experiment, step), now_us, "switchback")
+    step = msgspec.structs.replace(step, first_block=record.horizon)
+    return record.extended(candidates.stepped(experiment, step), now_us, "switchback")
 
 
 def halt(
-    history: History,
+    record: ExperimentRecord,
     now_us: int,
     author: str,
     trip: Trip | None = None,
     asked_us: int | None = None,
     verdict: HaltingVerdict | None = None,
     reason: str = "",
-) -> History:
+) -> ExperimentRecord:
     """A halt that had to wait for a quorum since `asked_us` is recorded even after the end."""
-    if history.loss and history.loss.can_resume:
-        loss = msgspec.structs.replace(history.loss, ended_us=now_us)
-        return msgspec.structs.replace(history, loss=loss, halted_by=author, halt_reason=reason)
-    if history.halted_us is not None:
-        return history
-    if history.state(min(now_us, asked_us or now_us)) == "finished":
+    if record.loss and record.loss.can_resume:
+        loss = msgspec.structs.replace(record.loss, ended_us=now_us)
+        return msgspec.structs.replace(record, loss=loss, halted_by=author, halt_reason=reason)
+    if record.halted_us is not None:
+        return record
+    if record.state(min(now_us, asked_us or now_us)) == "finished":
+        if record.handed_over_us:
+            raise InputError(
+                f"{record.name} was handed over, so there is nothing to halt. Change your default."
+            )
         raise InputError(
-            f"{history.name} finished at {format_instant(history.end_us)}, so there is nothing to halt."
+            f"{record.name} finished at {format_instant(record.end_us)}, so there is nothing to halt."
         )
     stopped_us = asked_us if asked_us and asked_us < now_us - SECOND_US else None
     return msgspec.structs.replace(
-        history,
+        record,
         halted_us=now_us,
         halted_by=author,
         halt_reason=reason,
         stopped_us=stopped_us,
         trip=trip,
         halting_verdict=verdict,
-        format=GUARDED_FORMAT if verdict else history.format,
+        format=GUARDED_FORMAT if verdict else record.format,
     )
 
 
-def pause(history: History, new: Pause, now_us: int) -> History:
+def pause(record: ExperimentRecord, new: Pause, now_us: int) -> ExperimentRecord:
     """One that had to wait for a quorum is recorded even after the end, since nodes have obeyed it."""
-    is_over = history.is_halted_for_good or history.state(min(now_us, new.from_us)) == "finished"
-    if is_over or history.has_pause(new.id):
-        return history
-    kept = [*history.pauses, msgspec.structs.replace(new, stored_us=now_us)]
+    is_over = record.is_halted_for_good or record.state(min(now_us, new.from_us)) == "finished"
+    if is_over or record.has_pause(new.id):
+        return record
+    kept = [*record.pauses, msgspec.structs.replace(new, stored_us=now_us)]
     while len(msgspec.json.encode(kept)) > MAX_PAUSES_BYTES and any(each.until_us for each in kept):
         kept.remove(next(each for each in kept if each.until_us))
-    return msgspec.structs.replace(history, pauses=tuple(kept), format=GUARDED_FORMAT)
+    return msgspec.structs.replace(record, pauses=tuple(kept), format=GUARDED_FORMAT)
 
 
-def without_spent_pauses(history: History, now_us: int) -> History:
+def without_spent_pauses(record: ExperimentRecord, now_us: int) -> ExperimentRecord:
     """The same object if no pause's time is up. A halt is a history's last change."""
-    if not history.open_pauses:
-        return history
-    return _lifted(history, lambda each: each.ends_us is not None and each.ends_us <= now_us, now_us)
+    if not record.open_pauses:
+        return record
+    return _lifted(record, lambda each: each.ends_us is not None and each.ends_us <= now_us, now_us)
 
 
 def _lifted(
-    history: History, is_meant: Callable[[Pause], bool], now_us: int, author: str = "", request: str = ""
-) -> History:
-    if not (meant := {each.id for each in history.pauses if each.until_us is None and is_meant(each)}):
-        return history
+    record: ExperimentRecord,
+    is_meant: Callable[[Pause], bool],
+    now_us: int,
+    author: str = "",
+    request: str = "",
+) -> ExperimentRecord:
+    if not (meant := {each.id for each in record.pauses if each.until_us is None and is_meant(each)}):
+        return record
     pauses = (
         msgspec.structs.replace(each, until_us=max(now_us, each.from_us), lifted_by=author, lifted_in=request)
         if each.id in meant
         else each
-        for each in history.pauses
+        for each in record.pauses
     )
-    return msgspec.structs.replace(history, pauses=tuple(pauses))
+    return msgspec.structs.replace(record, pauses=tuple(pauses))
 
 
-def jump_ahead(history: History, from_us: int, to_us: int) -> History:
+def jump_ahead(record: ExperimentRecord, from_us: int, to_us: int) -> ExperimentRecord:
     """Fleet time is about to jump, and will have done so by `to_us`. That ends no cut-off node's lease."""
-    is_live = history.blocks and from_us < min(history.end_us, history.leases_end_us or math.inf)
-    if history.repeated_from_us is None and (is_live or history.may_lag(from_us)):
-        return msgspec.structs.replace(history, jump_leases_end_us=to_us + history.longest_lease_us)
-    return history
+    is_live = record.blocks and from_us < min(record.end_us, record.leases_end_us or math.inf)
+    if record.repeated_from_us is None and (is_live or record.may_lag(from_us)):
+        return msgspec.structs.replace(record, jump_leases_end_us=to_us + record.longest_lease_us)
+    return record
 
 
 def halt_reason(text: str) -> str:
@@ -229,100 +253,109 @@ def halt_reason(text: str) -> str:
     return " ".join(text.split())[:MAX_REASON_CHARACTERS]
 
 
-def unchanged(history: History, experiment: Experiment) -> Change | None:
+def unchanged(record: ExperimentRecord, experiment: Experiment) -> Change | None:
     """The answer, if its latest version says this already."""
-    same = _say_the_same(history.experiment, _with_usable_arms(experiment, history))
-    return Change.of(history.versions[-1], changed=False) if same else None
+    same = _say_the_same(record.tested.experiment, _with_usable_arms(experiment, record))
+    return Change.of(record.versions[-1], changed=False) if same else None
 
 
-def suspend(history: History, read: Sequence[Suspension], new: Sequence[Suspension]) -> History:
+def suspend(
+    record: ExperimentRecord, read: Sequence[Suspension], new: Sequence[Suspension]
+) -> ExperimentRecord:
     """Replace the suspensions, unless they have changed since they were `read`, as when two servers watch."""
-    if history.halted_us is not None or history.suspensions != tuple(read):
-        return history
+    if record.halted_us is not None or record.suspensions != tuple(read):
+        return record
     kept = list(new)
     while len(msgspec.json.encode(kept)) > MAX_SUSPENSIONS_BYTES:
         if not (spent := [each for each in kept if each.until_us and not each.suspect]):
             break
         kept.remove(min(spent, key=lambda each: len(each.clusters) or math.inf))
-    return msgspec.structs.replace(history, suspensions=tuple(kept))
+    return msgspec.structs.replace(record, suspensions=tuple(kept))
 
 
-def set_aside(history: History, new: SetAside) -> tuple[History, SetAsideChange]:
-    grid, earlier = history.experiment, history.set_asides
+def set_aside(record: ExperimentRecord, new: SetAside) -> tuple[ExperimentRecord, SetAsideChange]:
+    _check_not_launched(record)
+    grid, earlier = record.experiment, record.set_asides
     if not (new.reason.strip() and len(new.reason) <= MAX_REASON_CHARACTERS and new.reason.isprintable()):
         raise refuse("reason", f"say what happened, on one line of up to {MAX_REASON_CHARACTERS} characters.")
     if new.to_us <= new.from_us:
         raise InputError("The time to set aside must end after it begins.")
     pairs = new.pairs(grid)
-    if new.from_us >= history.end_us or not pairs:
+    if new.from_us >= record.end_us or not pairs:
         raise InputError(
-            f"{history.name} has no block in that time. It runs from {format_instant(grid.start_us)} "
-            f"to {format_instant(history.end_us)}."
+            f"{record.name} has no block in that time. It runs from {format_instant(grid.start_us)} "
+            f"to {format_instant(record.end_us)}."
         )
     first, end = 2 * pairs.start, 2 * pairs.stop
     change = SetAsideChange(first, end - 1, grid.start_of(first), grid.start_of(end))
     before = {pair for each in earlier for pair in each.pairs(grid)}
     if before.issuperset(pairs):
-        return history, change
+        return record, change
     if len(earlier) >= MAX_SET_ASIDES:
         raise InputError(
-            f"{history.name} already has {MAX_SET_ASIDES} incidents set aside, the limit. "
+            f"{record.name} already has {MAX_SET_ASIDES} incidents set aside, the limit. "
             "If there were more, they are part of how the fleet runs."
         )
-    most = _most_set_aside(history, grid)
+    most = _most_set_aside(record, grid)
     if (total := len(before.union(pairs))) > most:
         raise InputError(
             f"That would set aside {total:,} pairs of blocks in all. The limit is {most:,}, which is "
-            f"{MAX_SET_ASIDE_SHARE:.0%} of {history.name}. Give a shorter time, or run a new experiment."
+            f"{MAX_SET_ASIDE_SHARE:.0%} of {record.name}. Give a shorter time, or run a new experiment."
         )
-    return msgspec.structs.replace(history, set_asides=(*earlier, new)), change
+    return msgspec.structs.replace(record, set_asides=(*earlier, new)), change
 
 
-def _most_set_aside(history: History, experiment: Experiment) -> int:
+def _most_set_aside(record: ExperimentRecord, experiment: Experiment) -> int:
     """In pairs. A run that is extended after its numbers can be seen keeps its planned end, and its limit."""
     numbers_us = experiment.start_of(2 * MIN_PAIRS)
-    blind = [each for each in history.versions if each.number == 1 or each.created_us < numbers_us]
+    blind = [each for each in record.versions if each.number == 1 or each.created_us < numbers_us]
     return math.ceil(MAX_SET_ASIDE_SHARE * (min(blind[-1].experiment.blocks, experiment.blocks) // 2))
 
 
-def _check_set_asides(history: History, new: Experiment) -> None:
-    pairs = {pair for each in history.set_asides for pair in each.pairs(new) if 2 * pair < new.blocks}
-    if new.blocks < history.experiment.blocks and len(pairs) > _most_set_aside(history, new):
+def _check_set_asides(record: ExperimentRecord, new: Experiment) -> None:
+    pairs = {pair for each in record.set_asides for pair in each.pairs(new) if 2 * pair < new.blocks}
+    if new.blocks < record.experiment.blocks and len(pairs) > _most_set_aside(record, new):
         raise refuse(
             "duration",
             f"{len(pairs):,} pairs of blocks are set aside, which would be over {MAX_SET_ASIDE_SHARE:.0%} of "
-            f"so short a run. Keep it longer, or run `switchback halt {history.name}` to stop now.",
+            f"so short a run. Keep it longer, or run `switchback halt {record.name}` to stop now.",
         )
 
 
-def end_by_restore(history: History, first_unsealed: Mapping[str, int], now_us: int) -> History:
+def end_by_restore(
+    record: ExperimentRecord, first_unsealed: Mapping[str, int], now_us: int
+) -> ExperimentRecord:
     """`first_unsealed` is by cluster, in the backup. The lost history may have run on until `now_us`.
 
     Nodes may still hold its grants, which reach beyond the backup's horizon. So the blocks and the settings
     stay taken for one lease more, as after any halt.
     """
-    if history.loss or not _first_unsealed_blocks(history, first_unsealed):
-        return history  # It is over, even if an earlier release has set the time back since.
-    ended = history
-    if history.halted_us is None:
-        ended = msgspec.structs.replace(history, halted_us=now_us, horizon=history.experiment.blocks)
+    if record.loss or not _first_unsealed_blocks(record, first_unsealed):
+        return record  # It is over, even if an earlier release has set the time back since.
+    ended = record
+    if record.halted_us is None:
+        ended = msgspec.structs.replace(record, halted_us=now_us, horizon=record.experiment.blocks)
     assert ended.halted_us is not None and ended.leases_end_us is not None
     first_blocks = _first_unsealed_blocks(ended, first_unsealed)
-    if not first_blocks and history.state(now_us) in ("halted", "finished"):
-        return history
+    if not first_blocks and record.state(now_us) in ("halted", "finished"):
+        return record
     loss = Loss(
         restored_us=now_us,
         leases_end_us=ended.leases_end_us,
         first_blocks=first_blocks,
-        halted_us=history.halted_us,
+        halted_us=record.halted_us,
     )
-    starts_us = map(history.experiment.start_of, first_blocks.values())
+    starts_us = map(record.experiment.start_of, first_blocks.values())
     return msgspec.structs.replace(ended, halted_us=min([ended.halted_us, *starts_us]), loss=loss)
 
 
 def resume(
-    histories: Mapping[str, History], stopped: History, now_us: int, author: str, request: str = ""
-) -> History:
+    records: Mapping[str, ExperimentRecord],
+    stopped: ExperimentRecord,
+    now_us: int,
+    author: str,
+    request: str = "",
+) -> ExperimentRecord:
     """Lift every pause, and the stop that a restore made. The harm watch's suspensions stay.
 
     A restore's lost history may have made any edit, so its leases must have ended.
@@ -353,35 +386,37 @@ def resume(
         format=GUARDED_FORMAT,
     )
     first_unsealed = dict.fromkeys(running.clusters(), stopped.blocks) | loss.first_blocks
-    return _admitted(histories, with_gap(running, first_unsealed, "restore", now_us, author), now_us)[0]
+    return admitted(records, with_gap(running, first_unsealed, "restore", now_us, author), now_us)[0]
 
 
 def with_gap(
-    history: History,
+    record: ExperimentRecord,
     first_unsealed: Mapping[str, int],
     cause: GapCause,
     now_us: int,
     author: str,
-) -> History:
+) -> ExperimentRecord:
     """Those clusters lose their blocks from there on, up to the next pair that nodes can run whole."""
-    end = min(_gap_end(history.experiment, now_us), history.blocks + history.blocks % 2)
-    found = _first_unsealed_blocks(history, first_unsealed)
+    end = min(_gap_end(record.experiment, now_us), record.blocks + record.blocks % 2)
+    found = _first_unsealed_blocks(record, first_unsealed)
     firsts = {cluster: first for cluster, first in found.items() if cluster in first_unsealed and first < end}
-    if history.loss or not firsts:
-        return history
+    if record.loss or not firsts:
+        return record
     gap = Gap(cause=cause, first_blocks=firsts, end_block=end, created_us=now_us, author=author)
-    return msgspec.structs.replace(history, gaps=(*history.gaps, gap), horizon=max(history.horizon, end))
+    return msgspec.structs.replace(record, gaps=(*record.gaps, gap), horizon=max(record.horizon, end))
 
 
-def with_rollback(history: History, first_blocks: Mapping[str, int], until_us: int) -> History:
+def with_rollback(
+    record: ExperimentRecord, first_blocks: Mapping[str, int], until_us: int
+) -> ExperimentRecord:
     """Those clusters lose their blocks from there until then. All that lose them until then share a gap."""
-    lost = with_gap(history, first_blocks, "rollback", until_us, "")
-    if lost is history:
-        return history
+    lost = with_gap(record, first_blocks, "rollback", until_us, "")
+    if lost is record:
+        return record
     *earlier, new = lost.gaps
-    firsts = {c: b for c, b in new.first_blocks.items() if minus(((b, new.end_block),), history.gaps_in(c))}
+    firsts = {c: b for c, b in new.first_blocks.items() if minus(((b, new.end_block),), record.gaps_in(c))}
     if not firsts:
-        return history
+        return record
     if same := next((gap for gap in earlier if (gap.cause, gap.created_us) == ("rollback", until_us)), None):
         earlier.remove(same)
         firsts = same.first_blocks | firsts
@@ -393,21 +428,31 @@ def _gap_end(grid: Experiment, now_us: int) -> int:
     return begun + begun % 2
 
 
-def _first_unsealed_blocks(history: History, first_unsealed: Mapping[str, int]) -> dict[str, int]:
+def _first_unsealed_blocks(record: ExperimentRecord, first_unsealed: Mapping[str, int]) -> dict[str, int]:
     """By cluster, for those that have any."""
     first_blocks: dict[str, int] = {}
-    for version, blocks in history.spans():
+    for version, blocks in record.spans():
         for cluster in version.experiment.weights:
             if (first := max(first_unsealed.get(cluster, 0), blocks.start)) < blocks.stop:
                 first_blocks.setdefault(cluster, first)
     return first_blocks
 
 
-def _with_usable_arms(experiment: Experiment, stored: History | None) -> Experiment:
+def _with_usable_arms(experiment: Experiment, stored: ExperimentRecord | None) -> Experiment:
     """Arms that are already stored stay as they are."""
     experiment = candidates.as_written(experiment)
     is_stored = stored and stored.experiment.settings_key == experiment.settings_key
     return experiment if is_stored else with_like_arms(experiment)
+
+
+def _check_nobody_moves(before: Experiment, after: Experiment) -> None:
+    """The blocks so far rest on what the groups were."""
+    old, new = group_of(before.groups), group_of(after.groups)
+    if moved := next((each for each in new if old.get(each, new[each]) != new[each]), None):
+        raise refuse(
+            "groups",
+            f"{moved} has run in {old[moved]}. To move it, also rename a group, which starts the run again.",
+        )
 
 
 def _with_ramp_at(experiment: Experiment, block: int) -> Experiment:
@@ -417,15 +462,16 @@ def _with_ramp_at(experiment: Experiment, block: int) -> Experiment:
 def _say_the_same(stored: Experiment, given: Experiment) -> bool:
     """Where the ramp begins is the servers' to say, and so are the layout, a screen and what is implied."""
     stored = without_implied(candidates.as_written(stored))
-    given = msgspec.structs.replace(without_implied(given), layout=stored.layout)
+    given = msgspec.structs.replace(without_implied(given), layout=stored.layout, variant=stored.variant)
+    given = msgspec.structs.replace(given, quiet_blocks=stored.quiet_blocks)
     return stored.canonical() == _with_ramp_at(given, stored.ramp_block).canonical()
 
 
-def first_answer(history: History, experiment: Experiment, request: str) -> Change | None:
+def first_answer(record: ExperimentRecord, experiment: Experiment, request: str) -> Change | None:
     """None unless it is a retry. One that names no coin has been given the latest, which may be newer."""
-    for version in history.versions:
+    for version in record.versions:
         as_then = msgspec.structs.replace(experiment, coin=version.experiment.coin)
-        moved_webhook = history.webhook_requests.get(request) == version.number
+        moved_webhook = record.webhook_requests.get(request) == version.number
         is_its = moved_webhook or version.request == request
         if request and is_its and _say_the_same(version.experiment, as_then):
             change = Change.of(version, changed=not moved_webhook)
@@ -433,9 +479,16 @@ def first_answer(history: History, experiment: Experiment, request: str) -> Chan
     return None
 
 
-def with_webhook_request(history: History, request: str) -> History:
-    requests = [*history.webhook_requests.items(), (request, history.versions[-1].number)]
-    return msgspec.structs.replace(history, webhook_requests=dict(requests[-MAX_VERSIONS:]))
+def with_webhook_request(record: ExperimentRecord, request: str) -> ExperimentRecord:
+    requests = [*record.webhook_requests.items(), (request, record.versions[-1].number)]
+    return msgspec.structs.replace(record, webhook_requests=dict(requests[-MAX_VERSIONS:]))
+
+
+def _check_not_launched(record: ExperimentRecord) -> None:
+    if record.launch:
+        raise InputError(
+            f"{record.name} has been launched, so its file and its verdict can no longer change."
+        )
 
 
 def _check_start(experiment: Experiment, now_us: int) -> None:
@@ -448,18 +501,18 @@ def _check_start(experiment: Experiment, now_us: int) -> None:
         )
 
 
-def _check_frozen_part(history: History, new: Experiment, now_us: int) -> None:
-    old = history.experiment
-    if history.state(now_us) == "finished":
+def _check_frozen_part(record: ExperimentRecord, new: Experiment, now_us: int) -> None:
+    old = record.experiment
+    if record.state(now_us) == "finished":
         raise InputError(
             f"{old.name} finished at {format_instant(old.end_us)}. Create an experiment with a new name."
         )
-    frozen_until = format_instant(old.start_of(history.horizon))
+    frozen_until = format_instant(old.start_of(record.horizon))
     reason = (
-        f"blocks 0 to {history.horizon - 1} are frozen until {frozen_until}, "
-        f"because nodes hold the schedule a `lease` ({format_duration(lease_us(history, now_us))}) ahead"
+        f"blocks 0 to {record.horizon - 1} are frozen until {frozen_until}, "
+        f"because nodes hold the schedule a `lease` ({format_duration(lease_us(record, now_us))}) ahead"
     )
-    if history.horizon == old.blocks:
+    if record.horizon == old.blocks:
         raise InputError(
             f"{old.name} has no future block left to edit: {reason}. "
             f"Let it finish, or run `switchback halt {old.name}`."
@@ -473,40 +526,42 @@ def _check_frozen_part(history: History, new: Experiment, now_us: int) -> None:
                 field,
                 f"it can no longer change: {reason}. Put back {was}, or halt and create a new experiment.",
             )
-    if new.blocks < history.horizon:
+    if new.blocks < record.horizon:
         raise refuse(
             "duration",
-            f"it is too short: {reason}. Use at least {format_duration(history.horizon * old.block_us)}, "
+            f"it is too short: {reason}. Use at least {format_duration(record.horizon * old.block_us)}, "
             f"or run `switchback halt {old.name}` to stop now.",
         )
 
 
-def _admitted(histories: Mapping[str, History], history: History, now_us: int) -> tuple[History, Change]:
-    steps_left = len(history.experiment.arms) * history.experiment.is_screening
-    size_bytes = len(history.encode()) + steps_left * len(history.experiment.canonical())
-    if len(history.versions) + steps_left > MAX_VERSIONS or size_bytes > MAX_HISTORY_BYTES:
+def admitted(
+    records: Mapping[str, ExperimentRecord], record: ExperimentRecord, now_us: int
+) -> tuple[ExperimentRecord, Change]:
+    steps_left = len(record.experiment.arms) * record.experiment.is_screening
+    size_bytes = len(record.encode()) + steps_left * len(record.experiment.canonical())
+    if len(record.versions) + steps_left > MAX_VERSIONS or size_bytes > MAX_RECORD_BYTES:
         raise InputError(
-            f"The history of {history.name} is full: it holds {MAX_VERSIONS} versions or "
-            f"{MAX_HISTORY_BYTES:,} bytes. Let it finish, or halt it and create a new experiment."
+            f"The history of {record.name} is full: it holds {MAX_VERSIONS} versions or "
+            f"{MAX_RECORD_BYTES:,} bytes. Let it finish, or halt it and create a new experiment."
         )
     others = [
         other
-        for other in histories.values()
-        if other.name != history.name and other.end_us > now_us and not other.stays_finished
+        for other in records.values()
+        if other.name != record.name and other.end_us > now_us and not other.stays_finished
     ]
-    _check_room(history, others, now_us)
+    _check_room(record, others, now_us)
     for other in others:
-        _check_settings(history.versions[-1], other)
-    return frozen(history, now_us), Change.of(history.versions[-1], changed=True)
+        _check_settings(record.versions[-1], other)
+    return frozen(record, now_us), Change.of(record.versions[-1], changed=True)
 
 
-def _check_room(history: History, others: list[History], now_us: int) -> None:
+def _check_room(record: ExperimentRecord, others: list[ExperimentRecord], now_us: int) -> None:
     counts = Counter(
         cluster
         for other in others
         for cluster in {c for held, _, end_us in _driven(other) if end_us > now_us for c in held.weights}
     )
-    for cluster in history.experiment.weights:
+    for cluster in record.experiment.weights:
         if counts[cluster] >= MAX_EXPERIMENTS:
             raise refuse(
                 "clusters",
@@ -515,7 +570,7 @@ def _check_room(history: History, others: list[History], now_us: int) -> None:
             )
 
 
-def _check_settings(version: Version, other: History) -> None:
+def _check_settings(version: Version, other: ExperimentRecord) -> None:
     new = version.experiment
     for held, start_us, end_us in reversed(list(_driven(other))):
         settings = new.driven_settings & held.driven_settings
@@ -540,15 +595,16 @@ def _check_settings(version: Version, other: History) -> None:
 def _made_differently(one: Experiment, other: Experiment) -> str | None:
     ours, theirs = (
         {rule.metric: (rule.series, rule.per, rule.scale, rule.unit) for rule in each.series_rules}
+        | each.queries
         for each in (one, other)
     )
     shared = {*one.expected_metrics} & {*other.expected_metrics}
     return min((name for name in shared if ours.get(name) != theirs.get(name)), default=None)
 
 
-def _driven(history: History) -> Iterator[tuple[Experiment, int, int]]:
+def _driven(record: ExperimentRecord) -> Iterator[tuple[Experiment, int, int]]:
     """Each version that some node may apply, and from when until when."""
-    grid = history.experiment
-    last_us = history.leases_end_us or grid.end_us
-    for version, blocks in history.spans():
+    grid = record.experiment
+    last_us = record.leases_end_us or grid.end_us
+    for version, blocks in record.spans():
         yield version.experiment, grid.start_of(blocks.start), min(grid.start_of(blocks.stop), last_us)

@@ -9,15 +9,17 @@ import math
 import re
 from collections.abc import Callable
 from decimal import Decimal
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, Literal, TypeVar
 
 import msgspec
 
 from switchback.clock import SECOND_US
-from switchback.schedule.assignment import NEWEST_LAYOUT, Coin, Design, Layout, arms
+from switchback.schedule.assignment import Coin, Design, Layout, arms, quieted
+from switchback.schedule.launch import Launch, launched_arms
 from switchback.schedule.plan import slice_edges_us
 from switchback.schedule.screen import Screen, Turns
+from switchback.spans import Spans
 from switchback.wire.limits import MAX_LABEL_CHARACTERS, guard_us_of
 from switchback.wire.rounding import EXACT_BITS
 from switchback.wire.series import SeriesRule
@@ -37,6 +39,14 @@ T = TypeVar("T")
 def _always_written(default: T) -> T:
     """A default that `omit_defaults` does not omit, since it cannot see into a factory."""
     return msgspec.field(default_factory=lambda: copy.copy(default))
+
+
+class QuantileMargin(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """As in `Metric`. With neither size, the quantile has no margin."""
+
+    quantile: float
+    margin: float | None = None
+    margin_percent: float | None = None
 
 
 class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -66,6 +76,24 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     """Whether its counters begin at 0, or may bring a past. With none, a first value is only a baseline."""
     implied: bool = False
     """The file does not list it, and nodes need not record it. See `schedule.implied`."""
+    quantile_margins: tuple[QuantileMargin, ...] = ()
+    """A quantile that is not among these shares the mean's margin."""
+    worth: tuple[float, str] | None = None
+    """What one unit of it is worth, and the currency. For a ratio, one unit of its numerator."""
+    query: str = ""
+    """If set, the agents with this name make the metric, from a command's counts and sums."""
+
+    @property
+    def is_from_totals(self) -> bool:
+        """An agent makes its rows, so they are no requests that a node has counted."""
+        return bool(self.series or self.query)
+
+    def of_quantile(self, quantile: float | None) -> "Metric":
+        """With the margin of that quantile, or with None that of the mean."""
+        for own in self.quantile_margins:
+            if own.quantile == quantile:
+                return msgspec.structs.replace(self, margin=own.margin, margin_percent=own.margin_percent)
+        return self
 
     @property
     def series_unit(self) -> str:
@@ -109,7 +137,9 @@ def split_quantile(name: str) -> tuple[str, float | None]:
     return (match[1], float(Decimal(match[2]) / 100)) if match else (name, None)
 
 
-class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+class Experiment(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True, dict=True
+):
     """Block b is [start_us + b * block_us, start_us + (b + 1) * block_us). Pair g is blocks 2g and 2g + 1."""
 
     name: str
@@ -124,6 +154,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     primary: str
     """As the file has it: a metric's name, or that and a quantile, such as `latency_ms.p99`."""
     metrics: dict[str, Metric]
+    """Those that are judged: the primary one, and the guardrails."""
     control: dict[str, Any] = _always_written({})
     treatment: dict[str, Any] = _always_written({})
     lease_us: int = _always_written(DEFAULT_LEASE_US)
@@ -143,6 +174,8 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Where the staged coin's schedule begins. The servers move it to any edit of the arms or the coin."""
     layout: Layout = 1
     """Of its holds. The servers choose it, and change it only where they move the ramp."""
+    variant: int = 0
+    """Of that layout. The servers choose the one whose holds can best be told from its neighbours'."""
     candidates: dict[str, dict[str, Any]] = {}
     """Each one's settings. `treatment` is then empty, until the servers give it the winner's."""
     keep: tuple[str, ...] = ()
@@ -153,6 +186,24 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """The implied guardrails that the file turns off."""
     may_evict: bool = False
     """The user's word that an arm may evict keys that control would keep."""
+    reported: dict[str, Metric] = {}
+    """The metrics with `role = "report"`. They are recorded and shown, and nothing judges them."""
+    description: str = ""
+    owner: str = ""
+    link: str = ""
+    quiet: tuple[str, ...] = ()
+    """The times to keep on control, as the file has them. See `schedule.quiet`."""
+    quiet_blocks: Spans = ()
+    """The servers work these out from them."""
+    launch: Launch | None = None
+    """The servers set it, in the versions of a launch. It alone then gives the arms."""
+    groups: dict[str, tuple[str, ...]] = {}
+    """Each one's clusters. See `schedule.groups`."""
+
+    @property
+    def tossing(self) -> tuple[Coin, list[str]]:
+        """Who shares a toss. An edit of this starts the schedule again."""
+        return self.coin, sorted(self.groups)
 
     @property
     def is_screening(self) -> bool:
@@ -173,14 +224,27 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         names = self.screen.steps[-1].running if self.screen else self.treatments
         return {"control": self.control} | {name: self.treatments[name] for name in names}
 
+    @property
+    def treated_from(self) -> dict[str, int]:
+        """Under a launch: each cluster's first block on treatment."""
+        return self.launch.treated_from(self.weights, self.groups) if self.launch else {}
+
     def assignment(self, design: Design | None = None) -> Callable[[str, int, int], bytes]:
         """Gives a cluster's arms, from a first block and a count. `design` spares working it out again."""
+        if self.launch:
+            return partial(launched_arms, self.treated_from)
         if self.screen is None or self.winner:
             return partial(arms, design or self.design)
         ranked = sorted(self.weights, key=lambda cluster: (-self.weights[cluster], cluster))
-        return Turns(
+        turns = Turns(
             self.name, self.seed, {name: at for at, name in enumerate(ranked)}, self.screen.steps[-1]
-        ).arms
+        )
+        return lambda cluster, first, count: quieted(
+            self.quiet_blocks, first, turns.arms(cluster, first, count)
+        )
+
+    def is_quiet(self, block: int) -> bool:
+        return any(first <= block < end for first, end in self.quiet_blocks)
 
     @property
     def primary_metric(self) -> str:
@@ -193,9 +257,13 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         return None if self.primary in self.metrics else split_quantile(self.primary)[1]
 
     @property
+    def all_metrics(self) -> dict[str, Metric]:
+        return self.metrics | self.reported if self.reported else self.metrics
+
+    @property
     def recorded_metrics(self) -> tuple[str, ...]:
         """What nodes record and seals hold, sorted. A ratio's two parts stand in its place."""
-        parts = (metric.ratio or (name,) for name, metric in self.metrics.items())
+        parts = (metric.ratio or (name,) for name, metric in self.all_metrics.items())
         edges = (rule.edges or () for rule in self.series_rules)
         markers = [rule.unmatched for rule in self.series_rules if rule.unmatched]
         return tuple(sorted({name for names in (*parts, *edges, markers) for name in names}))
@@ -217,7 +285,7 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         labels, tick_us = tuple(sorted(self.labels.items())), self.tick_us
         counts = tuple(
             SeriesRule(each.ratio[1], "", each.per, 1.0, None, counter=each.counter or "", spread_us=tick_us)
-            for each in self.metrics.values()
+            for each in self.all_metrics.values()
             if each.ratio and each.per
         )
         return counts + tuple(
@@ -229,24 +297,29 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
                 metric.edge_names(name),
                 () if metric.gauge else labels,
                 tick_us if metric.gauge else 0,
-                "" if (marker := metric.unmatched_name(name)) in self.metrics else marker,
+                "" if (marker := metric.unmatched_name(name)) in self.all_metrics else marker,
                 metric.counter or "",
                 metric.series_unit,
                 is_mean=metric.gauge == "mean",
             )
-            for name, metric in self.metrics.items()
+            for name, metric in self.all_metrics.items()
             if metric.series
         )
+
+    @property
+    def queries(self) -> dict[str, str]:
+        """By metric, the name of the agent whose query makes it."""
+        return {name: metric.query for name, metric in self.all_metrics.items() if metric.query}
 
     @property
     def summaries(self) -> int:
         """The most in a seal: each recorded metric, in all and for each value of each label."""
         return len(self.recorded_metrics) * (1 + sum(1 + len(values) for values in self.labels.values()))
 
-    @property
+    @cached_property
     def kept_bits(self) -> dict[str, int]:
         """For each recorded metric."""
-        declared = self.metrics
+        declared = self.all_metrics
         return {
             name: declared[name].kept_bits if name in declared else EXACT_BITS
             for name in self.recorded_metrics
@@ -266,12 +339,15 @@ class Experiment(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             settles_within_us=self.settles_within_us,
             ramp_block=self.ramp_block,
             layout=self.layout,
+            variant=self.variant,
+            groups=self.groups,
+            quiet=self.quiet_blocks,
         )
 
     def newly_laid_out(self) -> "Experiment":
-        """With the newest layout, unless that gives the same arms as the first."""
-        newest = msgspec.structs.replace(self, layout=NEWEST_LAYOUT)
-        return newest if newest.design.is_shaken else msgspec.structs.replace(self, layout=1)
+        """With the newest layout that suits it. A screen may leave its winner too little time for 3."""
+        layout = self.design.newly_laid_out().layout
+        return msgspec.structs.replace(self, layout=min(layout, 2) if self.candidates else layout, variant=0)
 
     @property
     def guard_us(self) -> int:

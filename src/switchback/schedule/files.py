@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import msgspec
 
 from switchback.errors import InputError
-from switchback.schedule import halt_limits, rules
+from switchback.schedule import halt_limits, quiet, rules, webhooks
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import format_duration, format_instant, instant_us, parse_duration_us
 from switchback.schedule.experiment import (
@@ -21,6 +21,7 @@ from switchback.schedule.experiment import (
     MINUTE_US,
     Experiment,
     Metric,
+    QuantileMargin,
     parts_over_time,
     split_quantile,
 )
@@ -43,13 +44,18 @@ EXAMPLES = {
     "coin": 'coin = "matched"',
     "hold": 'hold = "12h"',
     "settles_within": 'settles_within = "2m"',
+    "quiet": quiet.EXAMPLE,
     "keep_raw": 'keep_raw = "2d"',
     "keep": 'keep = ["lfu"]',
     "auto_halt": "auto_halt = false",
     "may_evict": "may_evict = true",
-    "webhook": 'webhook = "https://alerts.example.com/switchback"',
+    "webhook": 'webhook = "https://alerts.example.com/switchback", or a list of such addresses',
+    "description": 'description = "Does LFU keep more fares?"',
+    "owner": 'owner = "Cache team"',
+    "link": 'link = "https://wiki.example.com/lfu"',
     "arms": '[arms], then control = { policy = "allkeys-lru" } and treatment = { policy = "allkeys-lfu" }',
     "metrics": '[metrics], then latency_ms = { better = "lower" }',
+    "groups": '[groups], then eu = ["cache-01", "cache-02"] and us = ["cache-03", "cache-04"]',
     "labels": '[labels], then route = ["search", "book"]',
 }
 """Every field of a file."""
@@ -57,7 +63,9 @@ REQUIRED = ("name", "clusters", "start", "duration", "seed", "primary", "metrics
 METRIC_EXAMPLES = {
     "better": 'better = "lower"',
     "quantiles": "quantiles = [0.5, 0.99]",
-    "margin": 'margin = 0.1, or margin = "2%"',
+    "margin": 'margin = 0.1, margin = "2%", or margin = { mean = "2%", p99 = "20%" }',
+    "role": 'role = "report"',
+    "worth": 'worth = "0.0004 EUR"',
     "unit": 'unit = "ms"',
     "numerator": 'numerator = "cost"',
     "denominator": 'denominator = "bookings"',
@@ -69,6 +77,7 @@ METRIC_EXAMPLES = {
     "scale": "scale = 1000",
     "gauge": 'gauge = "mean", or gauge = "sum"',
     "counter": 'counter = "added", or counter = "observed"',
+    "query": 'query = "warehouse"',
 }
 _KINDS = {
     str: "text",
@@ -101,10 +110,12 @@ def parse_experiment(content: bytes, source: str) -> ExperimentFile:
         fields = _load(content)
         experiment = _experiment(fields)
         rules.check(experiment)
+        experiment = quiet.resolved(experiment)
         for name, metric in experiment.metrics.items():
             halt_limits.check(name, metric)
-        if webhook := _typed("webhook", fields.get("webhook", ""), str):
-            rules.check_webhook(webhook)
+        given = fields.get("webhook", "")
+        addresses = [_typed("webhook", each, str) for each in (given if type(given) is list else [given])]
+        webhook = webhooks.joined([*filter(None, addresses)])
     except InputError as error:
         raise InputError(f"{source}: {error}") from error
     return ExperimentFile(
@@ -156,7 +167,14 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
     primary = _typed("primary", fields["primary"], str)
     tables = _typed("metrics", fields["metrics"], dict)
     unguarded = tuple(name for name in IMPLIED if tables.get(name) is False)
-    metrics = {name: _metric(f"metrics.{name}", tables[name]) for name in tables if name not in unguarded}
+    of_primary, quantile = split_quantile(primary)
+    metrics = {
+        name: _metric(f"metrics.{name}", tables[name], quantile if name == of_primary else None)
+        for name in tables
+        if name not in unguarded
+    }
+    reported = {name: metrics.pop(name) for name in list(metrics) if _only_reports(name, tables[name])}
+    groups = _typed("groups", fields.get("groups", {}), dict)
     return Experiment(
         name=_typed("name", fields["name"], str),
         weights=_weights(fields["clusters"]),
@@ -181,9 +199,22 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
         auto_halt=_typed("auto_halt", fields.get("auto_halt", True), bool),
         keep_raw_us=_keep_raw_us(fields),
         labels=_labels(_typed("labels", fields.get("labels", {}), dict)),
+        groups={name: _group(f"groups.{name}", groups[name]) for name in sorted(groups)},
         unguarded=unguarded,
         may_evict=_typed("may_evict", fields.get("may_evict", False), bool),
+        reported=reported,
+        description=" ".join(_typed("description", fields.get("description", ""), str).split()),
+        owner=_typed("owner", fields.get("owner", ""), str).strip(),
+        quiet=_quiet(fields.get("quiet", [])),
+        link=_typed("link", fields.get("link", ""), str).strip(),
     )
+
+
+def _quiet(value: Any) -> tuple[str, ...]:
+    """TOML reads a day that has no quotes as a date."""
+    listed = value if type(value) is list else [value]
+    texts = (str(each) if type(each) is date else _typed("quiet", each, str) for each in listed)
+    return tuple(dict.fromkeys(" ".join(each.split()) for each in texts))
 
 
 def _with_primary_quantile(metrics: dict[str, Metric], primary: str) -> dict[str, Metric]:
@@ -194,8 +225,46 @@ def _with_primary_quantile(metrics: dict[str, Metric], primary: str) -> dict[str
     return metrics | {name: msgspec.structs.replace(metrics[name], quantiles=quantiles)}
 
 
+def _group(field: str, given: Any) -> tuple[str, ...]:
+    example = EXAMPLES["groups"]
+    return tuple(sorted(_typed(field, each, str, example) for each in _typed(field, given, list, example)))
+
+
+def _only_reports(name: str, table: dict[str, Any]) -> bool:
+    role = table.get("role", "guardrail")
+    return bool(_choice(f"metrics.{name}.role", role, ("guardrail", "report")) == "report")
+
+
+def _margin(field: str, value: Any) -> tuple[float | None, float | None]:
+    """In the metric's units, or else in percent."""
+    if value is None or (percent := _percent(value)) is None:
+        return None if value is None else _number(field, value, METRIC_EXAMPLES["margin"]), None
+    return None, percent
+
+
+def _quantile_margins(field: str, table: dict[str, Any], quantiles: set[float]) -> tuple[QuantileMargin, ...]:
+    """One that the table leaves out has no margin."""
+    found: dict[float, QuantileMargin] = {}
+    for key, value in table.items():
+        if isinstance(value, dict):
+            raise refuse(f"{field}.{key}", 'it holds a table. Quote a name that has a dot: "p99.9" = "20%"')
+        if key != "mean":
+            if (quantile := split_quantile(f"_.{key}")[1]) is None or quantile in found:
+                raise refuse(f"{field}.{key}", "name `mean` or a quantile such as `p99`, each once.")
+            found[quantile] = QuantileMargin(quantile, *_margin(f"{field}.{key}", value))
+    return tuple(found.get(each, QuantileMargin(each)) for each in sorted(quantiles | found.keys()))
+
+
+def _worth(field: str, value: Any) -> tuple[float, str]:
+    example = METRIC_EXAMPLES["worth"]
+    price = r"\s*([0-9]*\.?[0-9]+(?:[eE]-?[0-9]+)?)\s*([^\s0-9.,]\D*?)\s*"
+    if not (match := re.fullmatch(price, _typed(field, value, str, example)[:200])):
+        raise refuse(field, f"give what one unit is worth, and then its currency. Write: {example}")
+    return float(match[1]), match[2]
+
+
 def _notes(experiment: Experiment, duration_us: int) -> list[str]:
-    notes = []
+    notes = quiet.notes(experiment)
     if (runs_us := experiment.blocks * experiment.block_us) != duration_us:
         notes.append(
             f"`duration` is not a whole number of pairs of blocks, so the experiment runs for "
@@ -208,13 +277,13 @@ def _notes(experiment: Experiment, duration_us: int) -> list[str]:
 def _check_known(prefix: str, table: dict[str, Any], known: Collection[str]) -> None:
     for key in table:
         if key not in known:
-            fix = suggestion(key, known) or f" The fields here are {', '.join(known)}."
-            raise refuse(prefix + key, f"there is no such field.{fix}")
+            remedy = suggestion(key, known) or f" The fields here are {', '.join(known)}."
+            raise refuse(prefix + key, f"there is no such field.{remedy}")
 
 
 def _check_placement(fields: dict[str, Any]) -> None:
     """In TOML, a line added at the end of a file belongs to the last table."""
-    for table in ("clusters", "arms", "metrics", "labels"):
+    for table in ("clusters", "arms", "metrics", "labels", "groups"):
         for key, value in fields[table].items() if isinstance(fields.get(table), dict) else ():
             could_be_weight = table == "clusters" and key in fields and type(value) in (int, float)
             could_be_label = table == "labels" and isinstance(value, list)
@@ -353,16 +422,20 @@ def _labels(table: dict[str, Any]) -> dict[str, tuple[str, ...]]:
     }
 
 
-def _metric(field: str, value: Any) -> Metric:
+def _metric(field: str, value: Any, primary_quantile: float | None) -> Metric:
     table = _typed(field, value, dict, 'latency_ms = { better = "lower" }')
     if any(isinstance(inner, dict) and key not in METRIC_EXAMPLES for key, inner in table.items()):
         raise refuse(field, 'it holds a table. Quote a name that has a dot: "db.ms" = { better = "lower" }')
     _check_known(f"{field}.", table, METRIC_EXAMPLES)
-    if "better" not in table:
+    if "better" not in table and ("worth" in table or str(table.get("role")).lower() != "report"):
         raise refuse(f"{field}.better", 'it is missing. Add better = "lower" or better = "higher".')
     example = METRIC_EXAMPLES["quantiles"]
-    quantiles = _typed(f"{field}.quantiles", table.get("quantiles", []), list, example)
-    percent, precision = _percent(table.get("margin")), _percent(table.get("precision"))
+    listed = _typed(f"{field}.quantiles", table.get("quantiles", []), list, example)
+    quantiles = {_number(f"{field}.quantiles", each, example) for each in listed}
+    margins, precision = table.get("margin"), _percent(table.get("precision"))
+    margin, percent = _margin(
+        f"{field}.margin", margins.get("mean") if isinstance(margins, dict) else margins
+    )
     if precision is None and "precision" in table:
         raise refuse(
             f"{field}.precision",
@@ -385,14 +458,21 @@ def _metric(field: str, value: Any) -> Metric:
     if is_over_time:
         ratio = parts_over_time(field.removeprefix("metrics."), text("denominator"))
     metric = Metric(
-        better=_choice(f"{field}.better", table["better"], ("lower", "higher")),
-        quantiles=tuple(sorted({_number(f"{field}.quantiles", q, example) for q in quantiles})),
-        margin=number("margin") if percent is None else None,
+        better=_choice(f"{field}.better", table.get("better", "lower"), ("lower", "higher")),
+        quantiles=tuple(sorted(quantiles)),
+        margin=margin,
         margin_percent=percent,
+        quantile_margins=_quantile_margins(
+            f"{field}.margin", margins, {*quantiles, *filter(None, [primary_quantile])}
+        )
+        if isinstance(margins, dict)
+        else (),
+        worth=_worth(f"{field}.worth", table["worth"]) if "worth" in table else None,
         unit=text("unit"),
         ratio=ratio,
         precision_percent=precision,
         series=text("series"),
+        query=text("query"),
         per=text("per"),
         scale=number("scale"),
         gauge=_choice(f"{field}.gauge", table["gauge"], ("mean", "sum")) if "gauge" in table else None,

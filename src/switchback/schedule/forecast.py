@@ -16,9 +16,11 @@ import msgspec
 from switchback.clock import SECOND_US
 from switchback.schedule.durations import UNITS_US
 from switchback.schedule.experiment import Experiment
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.rounding import EXACT_BITS
 
+_HANDED_OVER_WITHIN_US = 7 * UNITS_US["d"]
+"""A launch has no planned end, so it is always taken to have this long to go."""
 _OVERSTAY = 1.1
 """Raw measurements may stay this many times as long as their retention."""
 
@@ -90,13 +92,16 @@ class _Stretch(NamedTuple):
 
 
 def forecast(
-    histories: Iterable[History], traffic: Sequence[Traffic], disks: Disks, now_us: int
+    records: Iterable[ExperimentRecord], traffic: Sequence[Traffic], disks: Disks, now_us: int
 ) -> DiskForecast:
     runs: defaultdict[str, list[_Run]] = defaultdict(list)
-    for history in histories:
-        grid = history.experiment
-        for version, blocks in history.spans():
+    for record in records:
+        grid = record.experiment
+        for version, blocks in record.spans():
             edges_us = grid.start_of(blocks.start), grid.start_of(blocks.stop)
+            if launch := version.experiment.launch:
+                all_us = max(now_us, grid.start_of(launch.stages[-1].first_block))
+                edges_us = edges_us[0], min(edges_us[1], all_us + _HANDED_OVER_WITHIN_US)
             run = _Run(*edges_us, _keep_us(version.experiment, disks), version.experiment.kept_bits)
             if now_us < run.to_us + run.keep_us < math.inf or now_us < run.to_us:
                 for cluster in version.experiment.weights:

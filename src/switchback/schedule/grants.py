@@ -14,14 +14,16 @@ grant gives, for the node's receipt. So is the stop that a restore makes.
 """
 
 from collections.abc import Iterable
+from itertools import pairwise
+from math import inf
 
 import msgspec
 
 from switchback.clock import SECOND_US
-from switchback.schedule.assignment import Design, held_rounds
+from switchback.schedule.assignment import Design, rounds_of
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.thresholds import thresholds_of
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord, Version
 from switchback.wire.messages import ExperimentGrant, GrantedRun, Threshold
 from switchback.wire.rounding import EXACT_BITS, Rounding, Use
 from switchback.wire.stamp import Arm
@@ -40,33 +42,42 @@ OLD_PAUSES = 8
 """Grants name so many as lifted, however long ago that was. A server that was down may still tell of one."""
 
 
-def lease_us(history: History, now_us: int) -> int:
+def lease_us(record: ExperimentRecord, now_us: int) -> int:
     """A screen's step waits for the horizon, so a lease there lasts no longer than a round."""
-    experiment = history.version_at(history.experiment.block_at(now_us)).experiment
+    experiment = record.version_at(record.experiment.block_at(now_us)).experiment
     if not experiment.is_screening:
         return experiment.lease_us
     round_us = (len(experiment.candidates) + 1) * experiment.block_us
     return min(experiment.lease_us, max(round_us, SHORTEST_SCREEN_LEASE_US))
 
 
-def frozen(history: History, now_us: int) -> History:
+def frozen(record: ExperimentRecord, now_us: int) -> ExperimentRecord:
     """With its horizon a lease ahead of `now_us`. The same object if the horizon need not move."""
-    experiment = history.experiment
-    if history.halted_us is not None or history.horizon == experiment.blocks:
-        return history
-    ahead_us = min(lease_us(history, now_us), MAX_AHEAD_BLOCKS * experiment.block_us)
-    if experiment.blocks_before(now_us + ahead_us) <= history.horizon:
-        return history
+    experiment = record.experiment
+    if record.halted_us is not None or record.horizon == experiment.blocks:
+        return record
+    ahead_us = min(lease_us(record, now_us), MAX_AHEAD_BLOCKS * experiment.block_us)
+    if experiment.blocks_before(now_us + ahead_us) <= record.horizon:
+        return record
     blocks = experiment.blocks_before(now_us + ahead_us + ahead_us // STRIDES_PER_LEASE)
-    return msgspec.structs.replace(history, horizon=blocks + blocks % 2)
+    return msgspec.structs.replace(record, horizon=blocks + blocks % 2)
 
 
-def rounding(histories: Iterable[History], cluster: str, now_us: int) -> Rounding:
+def opens_no_more(old: ExperimentRecord, new: ExperimentRecord) -> bool:
+    """Whether no block is due by `new`, wherever `Schedule.plans` found none to be due by `old`.
+
+    A horizon's move is such a change, since beyond its horizon `old` gave no answer at all.
+    """
+    is_laid_out_alike = (old.versions, old.gaps, old.loss) == (new.versions, new.gaps, new.loss)
+    return is_laid_out_alike and new.blocks <= old.blocks
+
+
+def rounding(records: Iterable[ExperimentRecord], cluster: str, now_us: int) -> Rounding:
     """What the cluster's experiments let its nodes round."""
     since_us, spans = 0, []
-    for history in histories:
-        start_of = history.experiment.start_of
-        for version, blocks in history.spans():
+    for record in records:
+        start_of = record.experiment.start_of
+        for version, blocks in record.spans():
             if cluster not in version.experiment.weights:
                 continue
             if start_of(blocks.stop) < now_us - ROUNDS_BACK_US:
@@ -85,125 +96,147 @@ def rounding(histories: Iterable[History], cluster: str, now_us: int) -> Roundin
         )
         for from_us, to_us, held in spans
     )
-    return Rounding(since_us, tuple(uses))
+    return Rounding(since_us, tuple(uses), reads_unrecorded_each=True)
 
 
 def _holds(design: Design, cluster: str, blocks: range) -> tuple[tuple[int, int], ...]:
-    rounds = list(design.rounds(blocks.start, blocks.stop))
-    if rounds and design.coin in ("matched", "fleet") and not design.is_shaken:
-        own = held_rounds(design, design.match_of[cluster], blocks.start, blocks.stop)
-        rounds = [each for each in rounds if each.number in own]
-    return tuple(hold for r in rounds for hold in ((r.start, r.hold), (r.start + r.hold, r.second_hold)))
+    return tuple(
+        hold for each in rounds_of(design, cluster, blocks.start, blocks.stop) for hold in each.holds
+    )
 
 
 class Schedule:
     """One state of a history, indexed for the questions that a server asks many times a second."""
 
-    def __init__(self, history: History) -> None:
-        self.history = history
-        self.name = history.name
-        self._grid = history.experiment
-        self.blocks = history.blocks
-        self.granted_until_us = history.end_us + LOOK_BACK_US
-        self._designs = {version.number: version.experiment.design for version, _ in history.spans()}
+    def __init__(self, record: ExperimentRecord) -> None:
+        self.record = record
+        self.name = record.name
+        self._grid = record.experiment
+        self.blocks = record.blocks
+        self.granted_until_us = record.end_us + LOOK_BACK_US
+        self._designs = {version.number: version.experiment.design for version, _ in record.spans()}
         self._assignments = {
             version.number: version.experiment.assignment(self._designs[version.number])
-            for version, _ in history.spans()
+            for version, _ in record.spans()
         }
+        self._treated_from = self._grid.treated_from
         self.end_blocks = {
             cluster: blocks.stop
-            for version, blocks in history.spans()
+            for version, blocks in record.spans()
             for cluster in version.experiment.weights
         }
         """Every cluster that has a block, and the block after its last."""
         self._runs: dict[str, tuple[GrantedRun, ...]] = {}
         self._runs_from = 0
         self._thresholds: dict[int, dict[str, tuple[Threshold, ...]]] = {}
+        self._granted: dict[str, tuple[tuple[int, int], ExperimentGrant, float]] = {}
+        """By cluster: the blocks that its last grant was made for, and what `_grant` gave."""
 
     def runs(self, cluster: str, first_block: int, end_block: int) -> tuple[GrantedRun, ...]:
         """The cluster's blocks in [first_block, end_block), frozen or not."""
-        withdrawn = self.history.withdrawn(cluster)
+        withdrawn, is_default = self.record.withdrawn(cluster), self.record.handed_over_us is not None
         return tuple(
             self._unless_cancelled(
                 GrantedRun(
                     version.number,
                     blocks.start,
                     self._assignments[version.number](cluster, blocks.start, len(blocks)),
-                    tuple(version.experiment.arms.values()),
+                    (self._grid.treatment,) * 2 if is_default else tuple(version.experiment.arms.values()),
                     rules := version.experiment.series_rules,
                     version.experiment.washout_us if rules else 0,
                     missing_after_us=version.experiment.missing_after_us if rules else 0,
-                    holds=()
-                    if version.experiment.is_screening
-                    else _holds(self._designs[version.number], cluster, blocks),
+                    holds=self._holds(version, cluster, blocks),
                     names=(names := tuple(version.experiment.arms) if version.experiment.candidates else ()),
                     withdrawn=tuple(arm for arm, name in enumerate(names) if name in withdrawn),
                     may_evict=version.experiment.may_evict,
+                    is_default=is_default,
+                    is_queried=bool(version.experiment.queries),
                 )
             )
-            for version, blocks in self.history.spans(first_block, end_block)
+            for version, blocks in self.record.spans(first_block, end_block)
             if cluster in version.experiment.weights
         )
 
+    def _holds(self, version: Version, cluster: str, blocks: range) -> tuple[tuple[int, int], ...]:
+        """A launch has one on each arm, so a target that restarts at each does so twice in all.
+
+        A quiet time is one on control, so nothing restarts in it.
+        """
+        if launch := version.experiment.launch:
+            edges = launch.first_block, min(self._treated_from[cluster], self._grid.blocks), self._grid.blocks
+            return tuple((first, end - first) for first, end in pairwise(edges) if first < end)
+        design = self._designs[version.number]
+        quiet = (
+            (first, end - first) for first, end in design.quiet if first < blocks.stop and blocks.start < end
+        )
+        return *quiet, *(() if version.experiment.is_screening else _holds(design, cluster, blocks))
+
     def _unless_cancelled(self, run: GrantedRun) -> GrantedRun:
         """An edit that had not taken effect by a halt never does, so the control of that moment stays."""
-        history = self.history
-        if history.halted_us is not None:
-            last = history.version_at(self._grid.block_at(history.stopped_us or history.halted_us))
+        record = self.record
+        if record.halted_us is not None:
+            last = record.version_at(self._grid.block_at(record.stopped_us or record.halted_us))
             if last.number < run.version:
                 return run.cancelled(tuple(last.experiment.arms.values()))
         return run
 
     def grant(self, cluster: str, read_us: int) -> ExperimentGrant | None:
         """None once the cluster has no block left. The history was read no earlier than `read_us`."""
-        grid = self._grid
-        first = max(0, grid.block_at(read_us - LOOK_BACK_US))
-        if first >= self.end_blocks.get(cluster, 0):
+        blocks = self._grid.block_at(read_us - LOOK_BACK_US), self._grid.block_at(read_us)
+        if (first := max(0, blocks[0])) >= self.end_blocks.get(cluster, 0):
             return None
+        known = self._granted.get(cluster)
+        if known is None or known[0] != blocks or self.record.pauses:  # Those age within a block.
+            known = self._granted[cluster] = blocks, *self._grant(cluster, first, read_us)
+        _, grant, latest_us = known
+        return msgspec.structs.replace(grant, expires_us=min(read_us + grant.lease_us, latest_us))
+
+    def _grant(self, cluster: str, first: int, read_us: int) -> tuple[ExperimentGrant, float]:
+        """All but when it expires, and the latest that it may."""
+        grid = self._grid
         if not 0 <= first - self._runs_from < MAX_AHEAD_BLOCKS // STRIDES_PER_LEASE or not self._runs:
             self._runs, self._runs_from = {}, first
-        end = min(self.history.horizon, self.blocks, self._runs_from + MAX_GRANT_BLOCKS)
+        end = min(self.record.horizon, self.blocks, self._runs_from + MAX_GRANT_BLOCKS)
         if cluster not in self._runs:
             self._runs[cluster] = self.runs(cluster, self._runs_from, end)
-        lease = lease_us(self.history, read_us)
-        expires_us = read_us + lease if end == self.blocks else min(read_us + lease, grid.start_of(end))
-        suspended = any(each.stops(cluster) for each in self.history.suspended(read_us))
+        suspended = any(each.stops(cluster) for each in self.record.suspended(read_us))
         grant = ExperimentGrant(
             name=grid.name,
             start_us=grid.start_us,
             block_us=grid.block_us,
-            lease_us=lease,
-            expires_us=0 if suspended else expires_us,
-            halted=self.history.is_halted_for_good,
+            lease_us=lease_us(self.record, read_us),
+            expires_us=0,
+            halted=self.record.is_halted_for_good,
             runs=self._runs[cluster],
             suspended=suspended,
             unreported_us=self._unreported_us(cluster, read_us) if suspended else 0,
             thresholds=self._thresholds_at(grid.block_at(read_us)).get(cluster, ()),
             lifted=self._lifted(cluster, read_us),
         )
-        return paused(grant, self.pauses(cluster))
+        grant = paused(grant, self.pauses(cluster))
+        return grant, 0 if grant.suspended else inf if end == self.blocks else grid.start_of(end)
 
     def pauses(self, cluster: str) -> tuple[str, ...]:
         """The names of those that are in force there."""
-        return tuple(pause_name(self.name, one.id) for one in self.history.open_pauses if one.covers(cluster))
+        return tuple(pause_name(self.name, one.id) for one in self.record.open_pauses if one.covers(cluster))
 
     def _lifted(self, cluster: str, read_us: int) -> tuple[str, ...]:
         """A node forgets a pause by itself, a lease after it last heard of it."""
         ended = sorted(
-            (one.until_us, one.id) for one in self.history.pauses if one.until_us and one.covers(cluster)
+            (one.until_us, one.id) for one in self.record.pauses if one.until_us and one.covers(cluster)
         )
-        since_us = read_us - self.history.longest_lease_us if ended else 0
+        since_us = read_us - self.record.longest_lease_us if ended else 0
         old = sum(until_us < since_us for until_us, _ in ended)
         return tuple(pause_name(self.name, id) for _, id in ended[max(0, old - OLD_PAUSES) :])
 
     def _unreported_us(self, cluster: str, read_us: int) -> int:
-        its = (each for each in self.history.suspended(read_us) if each.stops(cluster))
+        its = (each for each in self.record.suspended(read_us) if each.stops(cluster))
         return min((each.from_us * (each.stage == "unreported") for each in its), default=0)
 
     def _thresholds_at(self, block: int) -> dict[str, tuple[Threshold, ...]]:
-        version = self.history.version_at(block)
+        version = self.record.version_at(block)
         if version.number not in self._thresholds:
-            self._thresholds[version.number] = thresholds_of(self.history, version)
+            self._thresholds[version.number] = thresholds_of(self.record, version)
         return self._thresholds[version.number]
 
     def plans(
@@ -215,15 +248,15 @@ class Schedule:
         if first_block >= end:
             return []
         runs = self.runs(cluster, first_block, end)
-        if runs and runs[-1].first_block + len(runs[-1].arms) > self.history.horizon:
+        if runs and runs[-1].first_block + len(runs[-1].arms) > self.record.horizon:
             return None
         plans: list[BlockPlan] = []
         for run in runs:
-            experiment = self.history.versions[run.version - 1].experiment
+            experiment = self.record.versions[run.version - 1].experiment
             for block, arm in enumerate(run.arms, run.first_block):
                 if len(plans) == limit:
                     return plans
-                if self.history.gaps and self.history.is_lost(cluster, block):
+                if self.record.gaps and self.record.is_lost(cluster, block):
                     continue
                 plans.append(
                     BlockPlan(

@@ -3,17 +3,17 @@
 from switchback.schedule.durations import format_duration, format_second
 from switchback.schedule.grants import Schedule
 from switchback.schedule.pauses import Pause
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.spans import Span
 
 _TOLD = 3
 
 
-def cost_of(history: History, pause: Pause, until_us: int) -> str:
-    """Of one that lasts until then. Empty if it touches no block."""
-    grid = history.experiment
-    blocks = range(max(grid.block_at(pause.from_us), 0), min(grid.blocks_before(until_us), history.blocks))
-    if not blocks:
+def cost_of(record: ExperimentRecord, pause: Pause, until_us: int) -> str:
+    """Of one that lasts until then. Empty if it touches no block that a verdict could use."""
+    grid = record.experiment
+    blocks = range(max(grid.block_at(pause.from_us), 0), min(grid.blocks_before(until_us), record.blocks))
+    if not blocks or record.launch:
         return ""
     pairs = (blocks.stop + 1) // 2 - blocks.start // 2
     at_least = "at least " * (pause.until_us is None and pause.ends_us is None)
@@ -21,7 +21,7 @@ def cost_of(history: History, pause: Pause, until_us: int) -> str:
         f"It touches {at_least}{pairs:,} pair{'s' * (pairs != 1)} of blocks "
         f"({format_duration(2 * pairs * grid.block_us)}), which the numbers may leave out."
     )
-    if holds := _broken_holds(history, pause, blocks):
+    if holds := _broken_holds(record, pause, blocks):
         text += (
             f" It breaks {len(holds):,} long hold{'s' * (len(holds) != 1)} on treatment, of up to "
             f"{format_duration(max(holds) * grid.block_us)}. Time on treatment starts again there, so the "
@@ -30,9 +30,9 @@ def cost_of(history: History, pause: Pause, until_us: int) -> str:
     return text
 
 
-def _broken_holds(history: History, pause: Pause, blocks: range) -> list[int]:
+def _broken_holds(record: ExperimentRecord, pause: Pause, blocks: range) -> list[int]:
     """The length of each, in blocks."""
-    schedule = Schedule(history)
+    schedule = Schedule(record)
     return [
         length
         for cluster in filter(pause.covers, schedule.end_blocks)
@@ -45,7 +45,7 @@ def _broken_holds(history: History, pause: Pause, blocks: range) -> list[int]:
 
 def takes_treatment(schedule: Schedule, pause: Pause, within: Span) -> bool:
     """Whether it kept some cluster from treatment in that span."""
-    grid = schedule.history.experiment
+    grid = schedule.record.experiment
     from_us, to_us = max(pause.from_us, within[0]), min(pause.until_us or within[1], within[1])
     blocks, clusters = (
         (grid.block_at(from_us), grid.blocks_before(to_us)),
@@ -54,13 +54,13 @@ def takes_treatment(schedule: Schedule, pause: Pause, within: Span) -> bool:
     return from_us < to_us and any(any(run.arms) for each in clusters for run in schedule.runs(each, *blocks))
 
 
-def pause_notes(history: History, until_us: int) -> list[str]:
+def pause_notes(record: ExperimentRecord, until_us: int) -> list[str]:
     """For results that end at that time."""
-    pauses = [each for each in history.pauses if not each.is_restore]
+    pauses = [each for each in record.pauses if not each.is_restore]
     notes = [
         f"It was paused on {one.where} from {format_second(one.from_us)} {one.until}, {one.who_and_why}. "
-        f"{cost_of(history, one, min(one.until_us or until_us, until_us))}".strip()
+        f"{cost_of(record, one, min(one.until_us or until_us, until_us))}".strip()
         for one in pauses[-_TOLD:]
     ]
-    more = f"It has been paused {len(pauses):,} times. `switchback history {history.name}` lists them."
+    more = f"It has been paused {len(pauses):,} times. `switchback history {record.name}` lists them."
     return notes + [more] * (len(pauses) > _TOLD)

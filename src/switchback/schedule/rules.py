@@ -3,20 +3,23 @@
 import difflib
 import math
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
 
 from switchback.errors import InputError
+from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.experiment import Experiment, Metric, parts_over_time
+from switchback.schedule.groups import Groups
 from switchback.schedule.implied import without_implied
 from switchback.schedule.plan import KEPT_SLICES
 from switchback.schedule.selectors import parse_selectors
 from switchback.wire import labels
 from switchback.wire.limits import MAX_CANDIDATES, MAX_LABEL_CHARACTERS, MAX_METRICS, NAME_PATTERN
+from switchback.wire.queries import is_query_name
 
 MAX_CLUSTERS = 2000
 MAX_BLOCKS = 1_000_000
@@ -39,7 +42,10 @@ SETTLES_WITHIN_RANGE_US = (0, 30 * UNITS_US["d"])
 KEEP_RAW_RANGE_US = (5 * UNITS_US["s"], 3650 * UNITS_US["d"])
 PRECISION_RANGE_PERCENT = (1e-9, 10.0)
 MAX_UNIT_CHARACTERS = 32
-MAX_WEBHOOK_CHARACTERS = 2000
+MAX_ADDRESS_CHARACTERS = 2000
+MAX_DESCRIPTION_CHARACTERS = 500
+MAX_OWNER_CHARACTERS = 128
+MAX_WORTH = 1e12
 MAX_DURATION_US = 730 * UNITS_US["d"]
 _INT64 = range(-(1 << 63), 1 << 63)
 
@@ -73,11 +79,15 @@ def check_range(field: str, value_us: int, range_us: tuple[int, int]) -> None:
 def check(experiment: Experiment) -> None:
     """Raise InputError for the first rule that the experiment breaks."""
     check_name("name", experiment.name)
+    if experiment.launch:
+        raise refuse("launch", "only the servers write that. Use `switchback launch`.")
     _check_clusters(experiment.weights)
     _check_times(experiment)
     if not 0 <= experiment.seed < _INT64.stop:
         raise refuse("seed", "use a whole number from 0 to 2^63 - 1.")
     _check_candidates(experiment)
+    if experiment.groups:
+        check_groups(experiment.groups, experiment.weights, experiment.coin, bool(experiment.candidates))
     for arm, settings in (("control", experiment.control), *experiment.treatments.items()):
         _check_setting(f"arms.{arm}", settings, 0)
         if len(msgspec.json.encode(settings)) > MAX_SETTINGS_BYTES:
@@ -86,12 +96,16 @@ def check(experiment: Experiment) -> None:
                 f"the settings are over the limit of {MAX_SETTINGS_BYTES} bytes. "
                 "Keep large values elsewhere, and name them here.",
             )
-    if not 0 < len(experiment.metrics) <= MAX_METRICS:
-        raise refuse("metrics", f"there are {len(experiment.metrics)}. List from 1 to {MAX_METRICS}.")
-    for name, metric in experiment.metrics.items():
+    if not 0 < len(metrics := experiment.all_metrics) <= MAX_METRICS:
+        raise refuse("metrics", f"there are {len(metrics)}. List from 1 to {MAX_METRICS}.")
+    for name, metric in metrics.items():
         _check_metric(name, metric)
-        _check_ratio(name, experiment.metrics)
-        _check_series(name, experiment.metrics)
+        _check_ratio(name, metrics)
+        _check_query(name, metrics)
+        _check_series(name, metrics)
+        _check_worth(name, metric)
+    _check_reported(experiment)
+    _check_about(experiment)
     if len(experiment.series_rules) > MAX_SERIES_RULES:
         raise refuse("metrics", f"up to {MAX_SERIES_RULES} may have a `series`.")
     if (recorded := len(experiment.recorded_metrics)) > MAX_METRICS:
@@ -116,6 +130,32 @@ def _check_candidates(experiment: Experiment) -> None:
     for name in experiment.keep:
         if name not in names:
             raise refuse("keep", f"{name[:160]!r} is not one of several candidates.{suggestion(name, names)}")
+
+
+def check_groups(groups: Groups, clusters: Collection[str], coin: Coin, has_candidates: bool) -> None:
+    if coin != "staged":
+        raise refuse("groups", f'they need the default coin. Write coin = "staged", not "{coin}".')
+    if has_candidates:
+        raise refuse(
+            "groups", "they cannot go with several candidates. Leave them out, or test one treatment."
+        )
+    if not 2 <= len(groups) <= len(clusters):
+        raise refuse("groups", "give two or more, with a cluster or more in each.")
+    found: dict[str, str] = {}
+    for name, members in groups.items():
+        check_name("groups", name)
+        if not members:
+            raise refuse(f"groups.{name}", "it has no cluster. List some, or remove it.")
+        for each in members:
+            if each not in clusters:
+                problem = f"{each[:160]!r} is not in `clusters`.{suggestion(each, clusters)}"
+                raise refuse(f"groups.{name}", problem)
+            if each in found:
+                raise refuse(f"groups.{name}", f"{each} is already in {found[each]}. List each cluster once.")
+            found[each] = name
+    if left_out := sorted({*clusters} - found.keys()):
+        more = f", nor are {len(left_out) - 1:,} more" * (len(left_out) > 1)
+        raise refuse("groups", f"{left_out[0]} is in none{more}. Put every cluster in a group.")
 
 
 def check_stored(experiment: Experiment) -> None:
@@ -167,8 +207,8 @@ def with_like_arms(experiment: Experiment) -> Experiment:
 
 def check_counters(experiment: Experiment, stored: Experiment | None = None) -> None:
     """Apart from `check`, because a stored metric may stay as it is. A histogram's parts need no word."""
-    for name, metric in experiment.metrics.items():
-        old = stored.metrics.get(name) if stored else None
+    for name, metric in experiment.all_metrics.items():
+        old = stored.all_metrics.get(name) if stored else None
         is_kept = old and (old.series, old.per, old.counter) == (metric.series, metric.per, None)
         if not metric.per or metric.counter or is_kept:
             continue
@@ -201,17 +241,51 @@ def check_sealing_rate(experiment: Experiment, stored: Experiment | None = None)
         )
 
 
-def check_webhook(url: str) -> None:
-    """The error does not repeat the address, which may be a secret."""
+def is_web_address(url: str) -> bool:
     try:
         parts = urlsplit(url)
         usable = parts.scheme in ("http", "https") and bool(parts.hostname) and parts.port != 0
     except ValueError:
-        usable = False
-    if not usable or len(url) > MAX_WEBHOOK_CHARACTERS or not url.isprintable() or " " in url:
+        return False
+    return usable and len(url) <= MAX_ADDRESS_CHARACTERS and url.isprintable() and " " not in url
+
+
+def _check_about(experiment: Experiment) -> None:
+    for field, most in ("description", MAX_DESCRIPTION_CHARACTERS), ("owner", MAX_OWNER_CHARACTERS):
+        if len(text := getattr(experiment, field)) > most or "\n" in text:
+            raise refuse(field, f"use up to {most} characters, on one line. Put the rest behind `link`.")
+    if experiment.link and not is_web_address(experiment.link):
         raise refuse(
-            "webhook",
-            f"use an http:// or https:// address with no spaces, up to {MAX_WEBHOOK_CHARACTERS} long.",
+            "link", f"use an http:// or https:// address with no spaces, up to {MAX_ADDRESS_CHARACTERS} long."
+        )
+
+
+def _check_reported(experiment: Experiment) -> None:
+    for name, metric in experiment.reported.items():
+        field = f"metrics.{name}"
+        if name in (*experiment.metrics, experiment.primary, experiment.primary_metric):
+            raise refuse(f"{field}.role", "the primary metric and the guardrails decide. Remove this.")
+        if metric.margin or metric.margin_percent or metric.quantile_margins:
+            raise refuse(
+                f"{field}.margin", "nothing judges a metric that only reports. Remove this, or `role`."
+            )
+        if (metric.halt_above, metric.halt_below) != (None, None):
+            raise refuse(
+                f"{field}.role", "a metric that only reports stops nothing. Remove this, or its limit."
+            )
+
+
+def _check_worth(name: str, metric: Metric) -> None:
+    if metric.worth is None:
+        return
+    price, currency = metric.worth
+    if metric.gauge:
+        raise refuse(f"metrics.{name}.worth", "a gauge does not add up over requests. Remove this.")
+    if not (0 < price <= MAX_WORTH and 0 < len(currency) <= MAX_UNIT_CHARACTERS and currency.isprintable()):
+        raise refuse(
+            f"metrics.{name}.worth",
+            f"use a price above 0 and up to {MAX_WORTH:g}, and a currency of up to {MAX_UNIT_CHARACTERS} "
+            "characters. `better` says which way saves.",
         )
 
 
@@ -263,9 +337,13 @@ def _check_clusters(weights: dict[str, float]) -> None:
             raise refuse(f"clusters.{cluster}", f"the weight is {weight}. Use a finite number above 0.")
 
 
-def _check_times(experiment: Experiment) -> None:
-    if not 0 <= experiment.start_us < MAX_START_US:
+def check_start(start_us: int) -> None:
+    if not 0 <= start_us < MAX_START_US:
         raise refuse("start", "the year is out of range. Use a time from now to 2199.")
+
+
+def _check_times(experiment: Experiment) -> None:
+    check_start(experiment.start_us)
     check_range("block", experiment.block_us, BLOCK_RANGE_US)
     check_range("lease", experiment.lease_us, LEASE_RANGE_US)
     check_range("missing_after", experiment.missing_after_us, MISSING_AFTER_RANGE_US)
@@ -304,12 +382,17 @@ def _check_metric(name: str, metric: Metric) -> None:
             raise refuse(
                 f"metrics.{name}.quantiles", f"{quantile:g} is not between 0 and 1. Write 0.99 for the p99."
             )
-    margins = [margin for margin in (metric.margin, metric.margin_percent) if margin is not None]
-    if len(margins) > 1 or not all(0 < margin < math.inf for margin in margins):
+    if absent := {each.quantile for each in metric.quantile_margins} - set(metric.quantiles):
         raise refuse(
-            f"metrics.{name}.margin",
-            'use one finite number above 0, in the metric\'s units or as a percentage such as "2%".',
+            f"metrics.{name}.margin", f"add {min(absent):g} to its `quantiles`, or remove that margin."
         )
+    for statistic in map(metric.of_quantile, (None, *metric.quantiles)):
+        margins = [margin for margin in (statistic.margin, statistic.margin_percent) if margin is not None]
+        if len(margins) > 1 or not all(0 < margin < math.inf for margin in margins):
+            raise refuse(
+                f"metrics.{name}.margin",
+                'use one finite number above 0, in the metric\'s units or as a percentage such as "2%".',
+            )
     if len(metric.unit) > MAX_UNIT_CHARACTERS or not metric.unit.isprintable():
         raise refuse(f"metrics.{name}.unit", f"use up to {MAX_UNIT_CHARACTERS} characters, on one line.")
     if (precision := metric.precision_percent) is not None:
@@ -348,12 +431,38 @@ def _check_ratio(name: str, metrics: dict[str, Metric]) -> None:
             raise refuse(f"metrics.{name}.{field}", f"{part!r} is a ratio. Name a metric that nodes record.")
 
 
+def _check_query(name: str, metrics: dict[str, Metric]) -> None:
+    metric, field = metrics[name], f"metrics.{name}"
+    for part in metric.ratio or ():
+        if part in metrics and metrics[part].query:
+            raise refuse(field, f"{part!r} is from a query. Let a query's own count be the denominator.")
+    if not metric.query:
+        return
+    if not is_query_name(metric.query):
+        raise refuse(
+            f"{field}.query",
+            'give the --name of an agent that has --query, such as query = "warehouse". The query itself '
+            "belongs in that agent's command.",
+        )
+    if not name.isprintable():
+        raise refuse(field, "its command is given its name, so use one that can be printed.")
+    if metric.halt_above is not None or metric.halt_below is not None:
+        raise refuse(field, "a query answers too late for a limit. Put that on a metric that apps record.")
+    made_of = metric.series, metric.per, metric.scale, metric.gauge, metric.counter, metric.ratio
+    if any(made_of) or metric.quantiles or metric.precision_percent:
+        raise refuse(
+            f"{field}.query",
+            "a query gives only a count and a sum, so it takes no `quantiles`, `precision`, `series`, `per`, "
+            "`scale`, `gauge`, `counter`, `numerator` or `denominator`. Do that work in the command.",
+        )
+
+
 def _check_series(name: str, metrics: dict[str, Metric]) -> None:
     metric, field = metrics[name], f"metrics.{name}"
     if not metric.series:
         if metric.per or metric.gauge or metric.counter or metric.scale is not None:
-            fix = "`per`, `gauge`, `counter` and `scale` apply to a series. Add one, or remove them."
-            raise refuse(f"{field}.series", fix)
+            remedy = "`per`, `gauge`, `counter` and `scale` apply to a series. Add one, or remove them."
+            raise refuse(f"{field}.series", remedy)
         return
     for key, text in ("series", metric.series), ("per", metric.per or metric.series):
         try:

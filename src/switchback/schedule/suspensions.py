@@ -11,13 +11,18 @@ Stage = Literal[
     "unreported", "withdrawn", "resting", "interrupted", "on_trial", "returned", "dismissed", "proven"
 ]
 """See `server.watch.rules.stages`."""
+FIRST_STAKE = 0.4
+"""See `server.watch.rules.probes`."""
+SLOWEST_HEALING_US = 25 * 60 * SECOND_US
+"""Harm that outlasts treatment by more, on average, looks too much like an incident for long rests."""
 
 
 class Trip(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Why an experiment was suspended or halted itself. It rests on unsealed blocks, so it has no number."""
 
     metric: str
-    rule: Literal["halt_above", "halt_below", "twice_as_bad", "traffic_vanished"]
+    rule: Literal["halt_above", "halt_below", "twice_as_bad", "traffic_vanished", "deaths"]
+    """The last is only for a launch, and is of no metric."""
     infinite: bool = False
     """The rule judged the share of the metric's values that are infinite, or too large to be valid."""
     lacks: Literal["", "values", "usual"] = ""
@@ -41,6 +46,8 @@ class Trip(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             return f"the harm watch needs two minutes of control, to learn what is usual for {self.metric}"
         if self.infinite:
             return f"many values of {self.metric} were infinite under treatment"
+        if self.rule == "deaths":
+            return "processes died far more often under the launch than before it"
         if self.rule == "traffic_vanished":
             return f"many requests that report {self.metric} vanished under treatment"
         if self.rule == "twice_as_bad":
@@ -77,12 +84,19 @@ class Probe(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """In a screen: the odds against the candidate, and what this harm will multiply them by."""
     rest_us: tuple[int, int] = (0, 0)
     """Treatment resumes at a random instant between these."""
-    second_witness: str = ""
+    second_worst_cluster: str = msgspec.field(default="", name="second_witness")
     """The next busiest cluster that showed the harm. The two change places if the first leaves its trial."""
     heard_from_us: int | None = 0
-    """When the witness's last silence ended. None while it lasts."""
+    """When the worst cluster's last silence ended. None while it lasts."""
     eased_s: float = 0
     """How far the harm's score has fallen, so that watches which keep dying can add up their looks."""
+
+
+def is_promising(probe: Probe) -> bool:
+    """Enough to be worth long rests, in every cluster. One among many incidents has too small a stake."""
+    times = len(probe.ages_us)
+    stands_out = probe.odds >= FIRST_STAKE / 4 and probe.harm_us <= SLOWEST_HEALING_US * times
+    return (stands_out or times > 3) and not probe.comes_anyway
 
 
 class Suspension(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -97,7 +111,7 @@ class Suspension(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """None while it is in force."""
     clusters: tuple[str, ...] = ()
     """Empty for all."""
-    witness: str
+    worst_cluster: str = msgspec.field(name="witness")
     """At first, the busiest cluster that showed the harm. The times below are that one's."""
     treated_us: int
     """When its unbroken time on treatment began."""

@@ -3,18 +3,18 @@
 from collections import defaultdict
 from typing import Literal
 
-from switchback.schedule.versions import History, Version
+from switchback.schedule.versions import ExperimentRecord, Version
 from switchback.wire.messages import Threshold
 from switchback.wire.stamp import Arm
 
 FEWEST = 20
 
 
-def thresholds_of(history: History, version: Version) -> dict[str, tuple[Threshold, ...]]:
+def thresholds_of(record: ExperimentRecord, version: Version) -> dict[str, tuple[Threshold, ...]]:
     """By cluster: the levels that the watch stored, or else the file's limits. Candidates share them."""
     experiment, clusters = version.experiment, sorted(version.experiment.weights)
     stored = {
-        (one.arm, one.metric): one.limits for one in history.grave_levels if one.version == version.number
+        (one.arm, one.metric): one.limits for one in record.grave_levels if one.version == version.number
     }
     treated = range(1, len(experiment.arms))
     found: defaultdict[str, list[Threshold]] = defaultdict(list)

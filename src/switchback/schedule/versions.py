@@ -6,6 +6,7 @@ a granted block can never get another version, whatever any clock says. Each ver
 the one before, so the latest digest vouches for the whole past.
 """
 
+import math
 from collections.abc import Iterator
 from typing import Literal
 
@@ -13,10 +14,12 @@ import msgspec
 import zstandard
 from blake3 import blake3
 
+from switchback import formats
 from switchback.clock import SECOND_US
 from switchback.errors import FormatError
 from switchback.schedule.durations import format_instant
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.launch import Launch, Served
 from switchback.schedule.pauses import Pause
 from switchback.schedule.suspensions import GraveLevels
 from switchback.schedule.suspensions import Suspension as Suspension
@@ -25,8 +28,8 @@ from switchback.spans import Span, Spans, union
 from switchback.wire.stamp import Arm
 from switchback.wire.stops import RESTORED
 
-FORMAT = 1
-GUARDED_FORMAT = 2
+FORMAT = formats.EXPERIMENT_RECORD
+GUARDED_FORMAT = formats.GUARDED_EXPERIMENT_RECORD
 """Of a history that has had a pause, or was halted on its verdict. An earlier release could drop those in its
 next write, so it must not read one. Neither is stored until the servers have moved on from that release."""
 PLAIN_BYTES = 1_000_000
@@ -138,7 +141,7 @@ class SetAside(msgspec.Struct, frozen=True, kw_only=True):
         return f"{blocks}, for {format_instant(self.from_us)} to {format_instant(self.to_us)}: {self.reason}"
 
 
-class History(msgspec.Struct, frozen=True, kw_only=True):
+class ExperimentRecord(msgspec.Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     versions: tuple[Version, ...]
     horizon: int = 0
@@ -172,13 +175,19 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     """They come from unsealed blocks, so the API leaves them out."""
     pauses: tuple[Pause, ...] = ()
     """In the order in which they were stored."""
+    served: Served | None = None
+    """Of its launch."""
 
     @classmethod
-    def begin(cls, experiment: Experiment, now_us: int = 0, author: str = "", request: str = "") -> "History":
+    def begin(
+        cls, experiment: Experiment, now_us: int = 0, author: str = "", request: str = ""
+    ) -> "ExperimentRecord":
         """A history of one version, with nothing frozen."""
         return cls(versions=()).extended(experiment, now_us, author, request)
 
-    def extended(self, experiment: Experiment, now_us: int, author: str = "", request: str = "") -> "History":
+    def extended(
+        self, experiment: Experiment, now_us: int, author: str = "", request: str = ""
+    ) -> "ExperimentRecord":
         """With a new version from the horizon on. `schedule.changes` decides whether that is allowed."""
         version = Version(
             number=len(self.versions) + 1,
@@ -199,6 +208,31 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def name(self) -> str:
         return self.experiment.name
+
+    @property
+    def launch(self) -> Launch | None:
+        return self.experiment.launch
+
+    @property
+    def handed_over_us(self) -> int | None:
+        """When treatment became the user's default. A halt that was asked for earlier undoes that."""
+        halted_us = self.loss.halted_us if self.loss else self.halted_us
+        return self.launch.handed_over_us if self.launch and halted_us is None else None
+
+    @property
+    def tested(self) -> "ExperimentRecord":
+        """The history that its verdict is about: as it was at its launch, if it has one."""
+        if (launch := self.launch) is None:
+            return self
+        return Tested(
+            versions=tuple(each for each in self.versions if not each.experiment.launch),
+            horizon=launch.tested_blocks,
+            set_asides=self.set_asides,
+            suspensions=tuple(each for each in self.suspensions if each.from_us < launch.created_us),
+            gaps=tuple(each for each in self.gaps if each.created_us < launch.created_us),
+            pauses=tuple(each for each in self.pauses if (each.stored_us or 0) < launch.created_us),
+            judged_blocks=launch.judged_blocks,
+        )
 
     @property
     def halted_itself(self) -> Trip | HaltingVerdict | None:
@@ -257,11 +291,15 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     def state(self, now_us: int) -> State:
         if self.halted_us is not None:
             return "halted"
-        if self.stays_finished:
+        if self.stays_finished or (self.handed_over_us or math.inf) <= now_us:
             return "finished"
-        if now_us < self.experiment.start_us:
+        if now_us < self.experiment.start_us or self.awaits_launch(self.experiment.block_at(now_us)):
             return "waiting"
         return "running" if now_us < self.end_us else "finished"
+
+    def awaits_launch(self, block: int) -> bool:
+        """Whether it lies between the experiment's end and its launch, where no cluster has a block."""
+        return self.launch is not None and self.launch.tested_blocks <= block < self.launch.first_block
 
     def suspended(self, now_us: int) -> tuple[Suspension, ...]:
         """Those that are in force."""
@@ -349,6 +387,8 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
         end_block = self.blocks if end_block is None else min(end_block, self.blocks)
         ends = [*(version.first_block for version in self.versions[1:]), end_block]
         for version, end in zip(self.versions, ends, strict=True):
+            if self.launch and not version.experiment.launch:
+                end = min(end, self.launch.tested_blocks)
             if blocks := range(max(version.first_block, first_block), min(end, end_block)):
                 yield version, blocks
 
@@ -361,9 +401,9 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
         return (cluster for version in self.versions for cluster in version.experiment.weights)
 
     def clusters_at(self, block: int) -> list[str]:
-        return sorted(self.version_at(block).experiment.weights)
+        return [] if self.awaits_launch(block) else sorted(self.version_at(block).experiment.weights)
 
-    def public(self) -> "History":
+    def public(self) -> "ExperimentRecord":
         """Without its secret, and what comes from unsealed blocks."""
         suspensions = tuple(each.public() for each in self.suspensions)
         return msgspec.structs.replace(self, webhook="", suspensions=suspensions, grave_levels=())
@@ -376,19 +416,26 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
         return data if len(data) <= PLAIN_BYTES else zstandard.compress(data, 9)
 
 
-def decode_history(data: bytes) -> History:
+class Tested(ExperimentRecord, frozen=True, kw_only=True):
+    """A history as it was at its launch. It is never stored."""
+
+    judged_blocks: int
+    """No later block enters its verdict."""
+
+
+def decode_record(data: bytes) -> ExperimentRecord:
     """Read a stored history, and check its chain."""
     try:
         plain = zstandard.decompress(data) if data.startswith(zstandard.FRAME_HEADER) else data
-        history = msgspec.json.decode(plain, type=History)
+        record = msgspec.json.decode(plain, type=ExperimentRecord)
     except (msgspec.DecodeError, UnicodeDecodeError, zstandard.ZstdError) as error:
         raise FormatError(f"its history cannot be read: {error}") from error
-    if history.format not in (FORMAT, GUARDED_FORMAT):
-        raise FormatError(f"its history has format {history.format}, which needs a newer release")
-    if not history.versions or history.versions[0].first_block != 0:
+    if record.format not in (FORMAT, GUARDED_FORMAT):
+        raise FormatError(f"its history has format {record.format}, which needs a newer release")
+    if not record.versions or record.versions[0].first_block != 0:
         raise FormatError("its history has no first version")
     previous = ""
-    for number, version in enumerate(history.versions, 1):
+    for number, version in enumerate(record.versions, 1):
         if (version.number, version.previous, version.digest) != (
             number,
             previous,
@@ -397,8 +444,8 @@ def decode_history(data: bytes) -> History:
             raise FormatError(f"the hash chain of its history breaks at version {number}")
         previous = version.digest
     if (
-        history.horizon % 2
-        or not history.versions[-1].first_block <= history.horizon <= history.experiment.blocks
+        record.horizon % 2
+        or not record.versions[-1].first_block <= record.horizon <= record.experiment.blocks
     ):
-        raise FormatError(f"its horizon, {history.horizon}, is not a pair boundary in its last version")
-    return history
+        raise FormatError(f"its horizon, {record.horizon}, is not a pair boundary in its last version")
+    return record

@@ -6,9 +6,21 @@ import msgspec
 
 from switchback.errors import InputError, NotFoundError
 from switchback.schedule.grants import Schedule
+from switchback.schedule.launch import Launch, Served
+from switchback.schedule.launching import held_by
 from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import suggestion
-from switchback.schedule.versions import Gap, HaltingVerdict, History, Loss, State, Suspension, Trip, Version
+from switchback.schedule.versions import (
+    ExperimentRecord,
+    Gap,
+    HaltingVerdict,
+    Loss,
+    State,
+    Suspension,
+    Trip,
+    Version,
+)
+from switchback.spans import Span
 
 MAX_CELLS = 4_000_000
 """Clusters times blocks, in one answer."""
@@ -51,38 +63,60 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """Those that have not been dropped. If there is only one, it has won."""
     paused: tuple[Pause, ...] = ()
     """The pauses that are in force."""
+    launch: Launch | None = None
+    served: Served | None = None
+    """By the launch's latest stage."""
+    launch_held_by: str = ""
+    """Why the launch cannot go on, if it cannot."""
+    quiet: tuple[str, ...] = ()
+    """As its file has them."""
+    next_quiet_us: Span | None = None
+    """The whole pairs of the present quiet time, or else of the next."""
+
+    @property
+    def is_quiet(self) -> bool:
+        if self.block is None or self.next_quiet_us is None:
+            return False
+        return self.next_quiet_us[0] <= self.start_us + self.block * self.block_us
 
     @property
     def halted_itself(self) -> Trip | HaltingVerdict | None:
         return self.trip or self.halting_verdict
 
     @classmethod
-    def of(cls, history: History, now_us: int) -> "Summary":
-        experiment = history.experiment
-        state = history.state(now_us)
+    def of(cls, record: ExperimentRecord, now_us: int) -> "Summary":
+        experiment = record.experiment
+        state = record.state(now_us)
+        quiet_us = ((experiment.start_of(a), experiment.start_of(b)) for a, b in experiment.quiet_blocks)
+        to_come = (each for each in quiet_us if now_us < each[1] and state in ("waiting", "running"))
         return cls(
-            name=history.name,
+            name=record.name,
             state=state,
-            version=len(history.versions),
+            version=len(record.versions),
             clusters=len(experiment.weights),
             start_us=experiment.start_us,
-            end_us=history.end_us,
+            end_us=record.end_us,
             block_us=experiment.block_us,
             washout_us=experiment.washout_us,
-            blocks=history.blocks,
+            blocks=record.blocks,
             block=experiment.block_at(now_us) if state == "running" else None,
-            horizon=history.horizon,
-            halted_us=history.halted_us,
-            leases_end_us=history.leases_end_us and history.all_leases_end_us,
-            loss=history.loss,
-            trip=history.trip,
-            halting_verdict=history.halting_verdict,
-            halt_reason=history.halt_reason,
+            horizon=record.horizon,
+            halted_us=record.halted_us,
+            leases_end_us=record.leases_end_us and record.all_leases_end_us,
+            loss=record.loss,
+            trip=record.trip,
+            halting_verdict=record.halting_verdict,
+            halt_reason=record.halt_reason,
             planned_blocks=experiment.blocks,
-            suspended=tuple(each.public() for each in history.suspended(now_us)),
-            gaps=history.gaps,
+            suspended=tuple(each.public() for each in record.suspended(now_us)),
+            gaps=record.gaps,
             candidates=experiment.screen.steps[-1].running if experiment.screen else (),
-            paused=history.paused(now_us),
+            paused=record.paused(now_us),
+            launch=record.launch,
+            served=record.served,
+            launch_held_by=held_by(record, now_us),
+            quiet=experiment.quiet,
+            next_quiet_us=None if record.launch else next(to_come, None),
         )
 
 
@@ -111,25 +145,31 @@ class ScheduleView(Summary, frozen=True, kw_only=True):
     In a screen, a candidate is a digit: its place in that version's last step."""
 
 
+def shown_blocks(record: ExperimentRecord) -> int:
+    """All of them, except that a launch may go on unchanged for years."""
+    if record.launch is None:
+        return record.blocks
+    return min(record.blocks, max(record.horizon, record.launch.stages[-1].first_block + 1))
+
+
 def schedule_view(
-    history: History, now_us: int, clusters: Sequence[str], first_block: int | None, count: int | None
+    record: ExperimentRecord, now_us: int, clusters: Sequence[str], first_block: int | None, count: int | None
 ) -> ScheduleView:
     """With no `first_block`, `count` blocks around the present. With no `count`, all to the end."""
-    schedule = Schedule(history)
+    schedule = Schedule(record)
     for cluster in clusters:
         if cluster not in schedule.end_blocks:
             hint = suggestion(cluster, schedule.end_blocks)
-            raise NotFoundError(f"{history.name} has no block on a cluster named {cluster[:160]!r}.{hint}")
-    count = history.blocks if count is None else count
+            raise NotFoundError(f"{record.name} has no block on a cluster named {cluster[:160]!r}.{hint}")
+    if count is None:
+        count, first_block = shown_blocks(record), first_block or 0
     if first_block is None:
-        present = history.experiment.block_at(now_us)
-        first_block = max(0, min(present - count // 6, history.blocks - count)) // 2 * 2
-        count = history.blocks if first_block + count + 1 >= history.blocks else count
-    elif first_block >= max(history.blocks, 1):
-        raise InputError(
-            f"{history.name} has {history.blocks} blocks, numbered from 0. Start at a lower one."
-        )
-    end_block = min(first_block + count, history.blocks)
+        present = record.experiment.block_at(now_us)
+        first_block = max(0, min(present - count // 6, record.blocks - count)) // 2 * 2
+        count = record.blocks if first_block + count + 1 >= record.blocks else count
+    elif first_block >= max(record.blocks, 1):
+        raise InputError(f"{record.name} has {record.blocks} blocks, numbered from 0. Start at a lower one.")
+    end_block = min(first_block + count, record.blocks)
     chosen = sorted(set(clusters) or schedule.end_blocks)
     if len(chosen) * (end_block - first_block) > MAX_CELLS:
         raise InputError(
@@ -137,8 +177,8 @@ def schedule_view(
             f"{MAX_CELLS:,} arms in one answer. Ask for fewer blocks or clusters."
         )
     return ScheduleView(
-        **msgspec.structs.asdict(Summary.of(history, now_us)),
-        versions=history.versions,
+        **msgspec.structs.asdict(Summary.of(record, now_us)),
+        versions=record.versions,
         first_block=first_block,
         arms={cluster: _letters(schedule, cluster, first_block, end_block) for cluster in chosen},
     )

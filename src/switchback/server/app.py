@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import os
 from collections.abc import Awaitable
 from typing import TYPE_CHECKING
 
@@ -19,16 +20,19 @@ from switchback.segments.replicated.standing_calls import StandingCalls
 from switchback.server.catalog.copies import Copier
 from switchback.server.catalog.history import keep_trimmed
 from switchback.server.core import ServerCore
-from switchback.server.halting.announcer import Announcer
+from switchback.server.fleet_time.steady_clock import SteadyClock
+from switchback.server.halting.announcer import PAGE_VARIABLE, Announcer
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.http import (
     about,
     backup,
+    cluster_names,
     credentials,
     experiments,
     history,
     homes,
     init,
+    launches,
     looks,
     metrics,
     pauses,
@@ -36,6 +40,7 @@ from switchback.server.http import (
     peer_halts,
     retention,
     shards,
+    sign_in,
     status,
     time,
 )
@@ -49,8 +54,7 @@ from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.results.survey import Survey
 from switchback.server.settings import AWAIT_RESTORE, ServerSettings
 from switchback.server.standby import HeldEtcd
-from switchback.server.steady_clock import SteadyClock
-from switchback.server.watch.growth import TotalsSource
+from switchback.server.watch.deltas import TotalsSource
 from switchback.service.processes import usable_cores
 from switchback.service.sockets import bind
 
@@ -88,6 +92,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             slots_for(usable_cores()),
             start_worker,
         )
+        process.pace_by(core)
         core.catalog.closes_empty_store = True
         halt_disk = HaltDisk(core.halts, settings.data)
         if settings.await_restore:
@@ -96,12 +101,13 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         reader = ReaderLink(core, settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(reader.close)
         totals_source = TotalsSource(core, process.transport)
-        announcer = Announcer(core, meta, reader)
         here = LocalShards(core, identity(settings), segments.health)
         owners = Owners(core, here, settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(owners.close)
+        page_url = os.environ.get(PAGE_VARIABLE) or identity(settings).api_url
+        announcer = Announcer(core, meta, reader, owners.reports, page_url)
         keeper = Retention(
-            meta, segments, core.time.now, SteadyClock().monotonic_us, lambda: core.catalog.histories.values()
+            meta, segments, core.time.now, SteadyClock().monotonic_us, lambda: core.catalog.records.values()
         )
         forecaster = Forecaster(core.catalog, owners, keeper)
         briefs = Briefs(reader, announcer.announced)
@@ -121,6 +127,10 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
                 core.catalog, core.halts, halt_disk, forecaster, pass_on_halt, core.time.catch_up
             ),
             *pauses.routes(core.catalog, core.halts, halt_disk, pass_on_halt),
+            *cluster_names.routes(
+                lambda: [*core.catalog.clusters(), *membership.assignment.clusters], owners
+            ),
+            *launches.routes(core.catalog, reader, owners),
             *credentials.routes(core.catalog),
             *retention.routes(core.catalog, keeper),
             *homes.routes(core.catalog, meta, membership, bool(settings.s3)),
@@ -133,6 +143,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             *once_copied(copier, changing),
             *peer_halts.routes(core.halts),
             *reader.routes(),
+            *sign_in.setting_routes(core.catalog, meta),
             *history.routes(core.catalog, meta),
             *backup.routes(core.catalog, meta, segments, settings.install, None if settings.s3 else disk),
             *init.routes(core.catalog, SteadyClock(), settings.await_restore),

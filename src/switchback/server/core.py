@@ -21,7 +21,7 @@ from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog, CatalogRead
 from switchback.server.catalog.credentials import Denial
-from switchback.server.fleet_time import AskTime, FleetTime
+from switchback.server.fleet_time.keeper import AskTime, FleetTime
 from switchback.server.halting.halts import AskedHalt, Halts
 from switchback.server.ingest.commit_loop import CommitLoop
 from switchback.server.ingest.feeds import Feeds
@@ -371,7 +371,9 @@ class ServerCore(Core):
     def _briefing(self, read: CatalogRead | None) -> Briefing:
         halts, assignment, time = dict(self.halts.uncommitted), self.membership.assignment, self.time
         admissions = admissions_of(self.catalog, self.halts)
-        return Briefing(self.health.contact, time.fix, read, halts, assignment, admissions, time.checked_us)
+        return Briefing(
+            self.health.contact, time.time_bounds, read, halts, assignment, admissions, time.checked_us
+        )
 
     def _brief(self, read: CatalogRead | None) -> None:
         briefing = self._briefing(read)

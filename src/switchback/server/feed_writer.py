@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from math import inf
 
-from switchback.wire.frames import encode_frame
+from switchback.wire.frames import frame_parts
 from switchback.wire.messages import Message
 
 GATHER_S = 0.1
@@ -32,8 +32,9 @@ class FeedWriter:
 
     def say(self, message: Message, *, can_wait: bool = False) -> None:
         """It never goes before the end of this turn of the loop. Order is kept."""
-        self._frames.append(frame := encode_frame(message))
-        self._size_bytes += len(frame)
+        length, body = frame_parts(message)
+        self._frames += length, body
+        self._size_bytes += len(body)
         if self._size_bytes >= _LARGE_BYTES:
             self._write_by(0)
         elif not can_wait:

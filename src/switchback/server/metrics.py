@@ -11,7 +11,7 @@ import time
 from collections.abc import Collection, Iterable, Mapping
 from typing import Protocol, get_args
 
-from prometheus_client import CollectorRegistry, Counter, Histogram
+from prometheus_client import CollectorRegistry, Counter, Histogram, Summary
 
 from switchback.clock import SECOND_US
 from switchback.ledger.ledger import Ledger
@@ -21,7 +21,7 @@ from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import State
 from switchback.segments.replicated.disks import DiskHealth
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.fleet_time import FleetTime
+from switchback.server.fleet_time.keeper import FleetTime
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.shard import Ready
 from switchback.server.placement.briefing import Report
@@ -48,6 +48,14 @@ class Meters:
             buckets=_COMMIT_BUCKETS_S,
             registry=self.registry,
         )
+        phases = Summary(
+            "switchback_commit_phase_seconds",
+            "An owner's time in each phase of its commits.",
+            ["phase"],
+            registry=self.registry,
+        )
+        self.stepping, self.storing, self.moving = map(phases.labels, ("step", "segments", "metadata"))
+        self.retries = self._counter("commit_retries", "Commits that found the metadata changed.")
         failures = self._counter("commit_failures", "Attempts that failed and were repeated.", "store")
         self.segment_failures, self.metadata_failures = map(failures.labels, ("segments", "metadata"))
         self._seals = self._counter("seals", "Blocks that were sealed.")
@@ -122,7 +130,7 @@ async def of_process(core: Parts) -> Scrape:
     if now := core.time.now():
         error_s = (now.high_us - now.low_us) / 2 / SECOND_US
         scrape.gauge("clock_error_seconds", "The most that its fleet time can be off.", error_s)
-        halted = {name for name, history in core.catalog.histories.items() if history.halted_us is not None}
+        halted = {name for name, record in core.catalog.records.items() if record.halted_us is not None}
         for shard in shards:
             if shard.held:
                 _add_cluster(scrape, shard, shard.held.ledger, now.low_us, halted)
@@ -161,7 +169,7 @@ def _add_cluster(
     gauge(
         "backlog_seconds",
         "How far the slowest connected stream's watermark is behind.",
-        _age_s((roster[key].watermark_us for key in connected), now_us),
+        _age_s((roster[key].watermark_us + roster[key].lag_us(now_us) for key in connected), now_us),
     )
     gauge(
         "seal_lag_seconds",
@@ -196,9 +204,7 @@ def add_install(scrape: Scrape, core: Parts) -> None:
     if now := core.time.now():
         offset_s = time.time() - now.middle_us / SECOND_US
         scrape.gauge("wall_clock_offset_seconds", "This machine's wall clock minus fleet time.", offset_s)
-        states = collections.Counter(
-            history.state(now.middle_us) for history in core.catalog.histories.values()
-        )
+        states = collections.Counter(record.state(now.middle_us) for record in core.catalog.records.values())
         for state in get_args(State):
             scrape.gauge("experiments", "Experiments, by state.", states[state], state=state)
 

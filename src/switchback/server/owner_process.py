@@ -13,8 +13,8 @@ from switchback.server.placement.workers import owner_name
 from switchback.server.process import Process, identity
 from switchback.server.results.owners import LocalShards, Owners
 from switchback.server.settings import ServerSettings
-from switchback.server.watch.growth import TotalsSource
-from switchback.server.watch.sight import Sight
+from switchback.server.watch.deltas import owner_routes
+from switchback.server.watch.watch_health import WatchHealth
 from switchback.server.worker_link import to_server
 from switchback.service.sockets import bind
 
@@ -33,17 +33,18 @@ async def own(settings: ServerSettings, number: int) -> None:
         )
         process = Process(settings, me, cleanup)
         core = OwnerCore(*process.core_parts(process.remote_segments()), settings.server_token)
+        process.pace_by(core)
         owners = Owners(core, LocalShards(core, me), settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(owners.close)
         routes = [*shards.routes(owners), *metrics.worker_routes(core)]
-        sight = Sight(core)
-        routes += TotalsSource(core, process.transport, sight.totals).routes()
+        watch_health = WatchHealth(core)
+        routes += owner_routes(watch_health.totals)
         await process.serve_api(core, routes, private)
         feeds = await asyncio.get_running_loop().create_server(
             core.feeds.protocol, sock=bind(settings.bind, settings.ingest_port), ssl=settings.serving_tls()
         )
         cleanup.callback(feeds.close)
         async with asyncio.TaskGroup() as tasks:
-            seeing = tasks.create_task(sight.run())
+            seeing = tasks.create_task(watch_health.run())
             await core.work(*await to_server())
             seeing.cancel()

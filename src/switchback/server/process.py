@@ -24,11 +24,11 @@ from switchback.segments.store import Peer, SegmentStore
 from switchback.server.catalog.restore_state import RESTORE, restoration_in, revisions_before
 from switchback.server.certificate import certificate_ends_us
 from switchback.server.core import Core
+from switchback.server.fleet_time.steady_clock import SteadyClock
 from switchback.server.http import base
 from switchback.server.placement.heartbeat import Member
 from switchback.server.placement.membership import Membership
 from switchback.server.settings import ServerSettings
-from switchback.server.steady_clock import SteadyClock
 from switchback.service.listener import serving
 from switchback.wire.addresses import address_of
 
@@ -114,6 +114,10 @@ class Process:
     ) -> tuple[Membership, WatchedStore, SegmentStore, ServerClock, int]:
         """The first arguments of every kind of core."""
         return self.membership, self.meta, segments, SteadyClock(), self._settings.copies_needed
+
+    def pace_by(self, core: Core) -> None:
+        if isinstance(self.meta, EtcdMeta):
+            self.meta.stretch = lambda: core.health.contact.stretch
 
     async def serve_api(self, core: Core, routes: list[web.RouteDef], listener: socket.socket) -> None:
         api = base.application(core.catalog, self._settings.server_token, routes)

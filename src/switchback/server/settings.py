@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from switchback import formats
 from switchback.config import TLS_CURVE, trusting
 from switchback.segments.bucket import Bucket
 
@@ -15,7 +16,7 @@ HALTS_FILE = "halts.json"
 
 
 class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    format: int = 1
+    format: int = formats.SERVER_SETTINGS
     name: str
     data_dir: str
     """All that the server stores. It may be emptied, and the server then refills it from the others."""

@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 from switchback.api.status import WAITS_FOR_QUORUM
 from switchback.errors import UnavailableError
 from switchback.metadata.etcd import TIMEOUT_S, EtcdMeta
-from switchback.metadata.store import Outcome
+from switchback.metadata.store import Expected, Outcome
 from switchback.server.settings import ServerSettings
 
 
@@ -26,7 +26,7 @@ class HeldEtcd(EtcdMeta):
     async def transact(
         self,
         *,
-        expect: Mapping[str, int] | None = None,
+        expect: Expected | None = None,
         put: Mapping[str, bytes] | None = None,
         delete: Sequence[str] = (),
         read: Sequence[str] = (),

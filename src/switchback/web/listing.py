@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 from switchback.analysis.report import Verdict
 from switchback.api.status import Concern, Phase, Status
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.schedule.views import Summary
 from switchback.wording import states
 
-_PHASES: tuple[Phase, ...] = "suspended", "paused", "running", "sealing", "not_started"
+_PHASES: tuple[Phase, ...] = "suspended", "paused", "running", "launched", "sealing", "not_started"
 
 
 class Row(NamedTuple):
@@ -23,15 +23,17 @@ class Row(NamedTuple):
     receipts: str
 
 
-def row(history: History, now_us: int, brief: tuple[Verdict, str, bool] | None, status: Status) -> Row:
+def row(
+    record: ExperimentRecord, now_us: int, brief: tuple[Verdict, str, bool] | None, status: Status
+) -> Row:
     """`brief` has the verdict, the headline, and whether every block is sealed."""
-    none_waits = all(block.experiment != history.name for block in status.waiting)
+    none_waits = all(block.experiment != record.name for block in status.waiting)
     verdict, headline, all_sealed = brief or (None, "", none_waits)
-    phase = states.phase_of(summary := Summary.of(history, now_us), all_sealed)
-    own = [concern for concern in status.attention if history.name in concern.experiments]
-    receipts = "".join(each.receipts for each in status.experiments if each.name == history.name)
+    phase = states.phase_of(summary := Summary.of(record, now_us), all_sealed)
+    own = [concern for concern in status.attention if record.name in concern.experiments]
+    receipts = "".join(each.receipts for each in status.experiments if each.name == record.name)
     headline = states.headline_in(phase, headline)
-    return Row(summary, phase, sorted(history.clusters()), verdict, headline, own, receipts)
+    return Row(summary, phase, sorted(record.clusters()), verdict, headline, own, receipts)
 
 
 def ordered(rows: Iterable[Row], attention: Sequence[Concern]) -> list[Row]:

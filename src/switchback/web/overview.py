@@ -22,8 +22,8 @@ from switchback.analysis.verdicts.suspicion import touched
 from switchback.api.overview import Grid, Overview
 from switchback.api.status import Concern, Standing
 from switchback.metadata.audit_trail import Event
-from switchback.schedule.versions import History
-from switchback.schedule.views import Summary, schedule_view
+from switchback.schedule.versions import ExperimentRecord
+from switchback.schedule.views import Summary, schedule_view, shown_blocks
 from switchback.schedule.withdrawn import withdrawn_in
 from switchback.wording import states
 from switchback.wording.verdicts import pairs_left_out
@@ -59,20 +59,23 @@ class Findings(msgspec.Struct, frozen=True):
 
 
 def findings(
-    panel: Panel, history: History, others: Sequence[History] = (), hidden: Collection[str] = ()
+    panel: Panel,
+    record: ExperimentRecord,
+    others: Sequence[ExperimentRecord] = (),
+    hidden: Collection[str] = (),
 ) -> Findings:
-    found = results(panel, history, others, hidden)
+    found = results(panel, record, others, hidden)
     return Findings(
         found,
-        past_looks(read_run(panel, history, pairs_left_out(found), others=others)[0]),
-        _grid(panel, history),
-        breakdowns(panel, history, pairs_left_out(found)),
+        past_looks(read_run(panel, record, pairs_left_out(found), others=others)[0]),
+        _grid(panel, record),
+        breakdowns(panel, record, pairs_left_out(found)),
     )
 
 
 def overview(
     found: Findings,
-    history: History,
+    record: ExperimentRecord,
     now_us: int,
     late: Mapping[str, Collection[int]],
     attention: Sequence[Concern] = (),
@@ -84,29 +87,29 @@ def overview(
     letters = _array(grid.rows)
     cells = np.where(letters == _ABSENT, -1, (letters - ord("a")) // 2)
     blocks = grid.first_block + np.arange(letters.shape[1])
-    present = history.experiment.block_at(now_us)
+    present = record.experiment.block_at(now_us)
     steps = np.where(blocks < present, Cell.WAITING, np.where(blocks == present, Cell.RUNNING, Cell.FUTURE))
     moves = np.where(cells == Cell.FUTURE, steps, 0)
     # No seal tells yet of a suspension in a block that runs or waits, or that a halt ended.
-    begun = blocks <= history.experiment.block_at(min(now_us, history.halted_us or now_us))
+    begun = blocks <= record.experiment.block_at(min(now_us, record.halted_us or now_us))
     untold = begun & np.isin(cells, (Cell.FUTURE, Cell.AFTER_HALT)) & ((letters - ord("a")) % 2 == 1)
-    untold &= touched(history, grid.clusters, range(grid.first_block, grid.first_block + len(blocks)))
+    untold &= touched(record, grid.clusters, range(grid.first_block, grid.first_block + len(blocks)))
     for row, column in np.argwhere(untold).tolist():
         # A screen's suspension takes only one candidate.
-        if not grid.candidates or withdrawn_in(history, grid.clusters[row], blocks[column].item(), now_us):
+        if not grid.candidates or withdrawn_in(record, grid.clusters[row], blocks[column].item(), now_us):
             moves[row, column] = Cell.SUSPENDED - cells[row, column]
     for row, cluster in enumerate(grid.clusters):
         if late_blocks := late.get(cluster):
             came_late = np.isin(blocks, list(late_blocks))
             for without, with_late in _WITH_LATE.items():
                 moves[row, came_late & (cells[row] == without)] = with_late - without
-    summary = Summary.of(history, now_us)
+    summary = Summary.of(record, now_us)
     phase = states.phase_of(summary, not found.results.running)
     return Overview(
         now_us=now_us,
         summary=summary,
-        experiment=history.version_at(seals.last_block if seals else 0).experiment,
-        in_force=history.version_at(min(states.blocks_run(summary), summary.planned_blocks - 1)).experiment,
+        experiment=record.version_at(seals.last_block if seals else 0).experiment,
+        in_force=record.version_at(min(states.blocks_run(summary), summary.planned_blocks - 1)).experiment,
         standing=Standing(phase, states.standing(summary, phase, receipts), list(attention)),
         history=list(events),
         results=states.results_in(phase, found.results),
@@ -116,21 +119,21 @@ def overview(
     )
 
 
-def _grid(panel: Panel, history: History) -> Grid:
-    if not (clusters := sorted(history.clusters())):
+def _grid(panel: Panel, record: ExperimentRecord) -> Grid:
+    if not (clusters := sorted(record.clusters())):
         return Grid(0, [], [])
     count = MAX_GRID_CELLS // len(clusters)
-    first_block = max(0, min(history.horizon, history.blocks) - count)
-    blocks = range(first_block, min(first_block + count, history.blocks))
-    scheduled = schedule_view(history, 0, clusters, first_block, len(blocks)).arms
+    first_block = max(0, min(record.horizon, record.blocks) - count)
+    blocks = range(first_block, min(first_block + count, shown_blocks(record)))
+    scheduled = schedule_view(record, 0, clusters, first_block, len(blocks)).arms
     arms = _array([scheduled[cluster] for cluster in clusters])
     tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)
     lost = np.zeros(arms.shape, bool)
     for row, cluster in enumerate(clusters):
-        for span in history.lost_in(cluster):
+        for span in record.lost_in(cluster):
             lost[row, slice(*(max(edge - first_block, 0) for edge in span))] = True
     unnamed_loss = absences.switched_off() & (absences.named == 0)
-    halt_block = blocks.stop if history.halted_us is None else history.experiment.block_at(history.halted_us)
+    halt_block = blocks.stop if record.halted_us is None else record.experiment.block_at(record.halted_us)
     cells = np.select(
         [
             lost,
@@ -145,14 +148,14 @@ def _grid(panel: Panel, history: History) -> Grid:
         Cell.SEALED,
     )
     letters = np.where(arms == _ABSENT, _ABSENT, ord("a") + 2 * cells + (arms != ord("C")))
-    return Grid(first_block, clusters, _rows(letters), _candidates(history, arms, blocks))
+    return Grid(first_block, clusters, _rows(letters), _candidates(record, arms, blocks))
 
 
-def _candidates(history: History, arms: NDArray[np.int16], blocks: range) -> list[str]:
-    if not (names := sorted(history.experiment.candidates)):
+def _candidates(record: ExperimentRecord, arms: NDArray[np.int16], blocks: range) -> list[str]:
+    if not (names := sorted(record.experiment.candidates)):
         return []
     places = np.full(arms.shape, _ABSENT)
-    for version, span in history.spans(blocks.start, blocks.stop):
+    for version, span in record.spans(blocks.start, blocks.stop):
         columns = slice(span.start - blocks.start, span.stop - blocks.start)
         for number, name in list(enumerate(version.experiment.arms))[1:]:
             letter = str(number) if version.experiment.is_screening else "T"

@@ -25,6 +25,7 @@ ASSETS = {
     "style.css": "text/css",
     "grid.js": "text/javascript",
     "app.js": "text/javascript",
+    "act.js": "text/javascript",
     "icon.svg": "image/svg+xml",
 }
 _LOCKED = "default-src 'none'; base-uri 'none'; form-action 'none'"
@@ -106,7 +107,15 @@ def report(view: Overview) -> str:
     """A whole document that loads nothing."""
     style, script = asset("style.css"), asset("grid.js")
     policy = f"{_LOCKED}; style-src '{_digest(style)}'; script-src '{_digest(script)}'"
-    return page("report", view=view, served=False, style=Markup(style), script=Markup(script), policy=policy)
+    return page(
+        "report",
+        view=view,
+        served=False,
+        actions=(),
+        style=Markup(style),
+        script=Markup(script),
+        policy=policy,
+    )
 
 
 def _digest(text: str) -> str:

@@ -23,6 +23,7 @@ from zlib import crc32
 import msgspec
 from msgspec import Meta
 
+from switchback import formats
 from switchback.errors import FormatError
 from switchback.wire import _columns
 from switchback.wire.frames import decode
@@ -38,7 +39,7 @@ from switchback.wire.limits import (
     Label,
 )
 from switchback.wire.rounding import EXACT_BITS
-from switchback.wire.stamp import Stamp
+from switchback.wire.stamp import Stamp, by_experiment
 from switchback.wire.vouch import CacheReport
 
 if sys.version_info >= (3, 14):
@@ -52,6 +53,8 @@ ColumnType = Literal["B", "f", "d"]
 WIDTH_BYTES: dict[str, int] = {"B": 1, "f": 4, "d": 8}
 _NOISY_PLANES = {"I": 1, "B": 0, "f": 3, "d": 6}
 FEWEST_ROWS_FOR_BLOCKS = 100
+MOST_BESIDE_EACH = MAX_GROUPS - MAX_EXPERIMENTS
+"""Of `unrecorded`, beside `unrecorded_each`. So one list could hold them all."""
 _MAX_BLOCKS = 12
 """Each gives up the GIL, and a busy thread may keep it for 5 ms."""
 _AnyTime = Annotated[int, Meta(gt=-(1 << 53), lt=1 << 53)]
@@ -168,7 +171,7 @@ class OwnSuspension(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
-    format: Literal[1, 2]
+    format: formats.Batch
     stream: str
     seq: Count
     watermark_us: Instant | None
@@ -188,6 +191,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_default
     suspensions: Annotated[tuple[OwnSuspension, ...], Meta(max_length=MAX_GROUPS)] = ()
     """Each is told once."""
     clients: Annotated[tuple[ClientChange, ...], Meta(max_length=MAX_GROUPS)] = ()
+    unrecorded_each: Annotated[int, Meta(gt=-(1 << 32), lt=1 << 32)] = 0
+    """In format 2: a further change, for the block of every stamp of the last group."""
 
     @property
     def count(self) -> int:
@@ -274,10 +279,14 @@ def checksum_of(batch: Batch, data: bytes) -> int:
 def payload_bytes(batch: Batch) -> int:
     """Check the groups, and return the size of the planes that they describe."""
     size_bytes = packed_bytes = columns = 0
+    if batch.unrecorded_each and (
+        not batch.groups or batch.unrecorded is None or len(batch.unrecorded) > MOST_BESIDE_EACH
+    ):
+        raise FormatError("a count for each stamp needs a group, and a short list of the other counts")
     for group in batch.groups:
         if not len(set(group.metrics)) == len(group.metrics) == len(group.types):
             raise FormatError("a group must name each metric once, with its type")
-        if len(group.stamps) > 1 and len({stamp.experiment for stamp in group.stamps}) != len(group.stamps):
+        if len(group.stamps) > 1 and len(by_experiment(group.stamps)) != len(group.stamps):
             raise FormatError("a group has two stamps for one experiment")
         if group.first_us > group.last_us:
             raise FormatError("a group ends before it begins")

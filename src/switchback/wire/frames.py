@@ -26,8 +26,13 @@ def decode(decoder: "msgspec.msgpack.Decoder[T]", data: bytes | bytearray | memo
 
 
 def encode_frame(message: Message) -> bytes:
+    return b"".join(frame_parts(message))
+
+
+def frame_parts(message: Message) -> tuple[bytes, bytes]:
+    """For a writer that joins many frames anyway."""
     body = msgspec.msgpack.encode(as_sent(message) if type(message) is Grant else message)
-    return len(body).to_bytes(4) + body
+    return len(body).to_bytes(4), body
 
 
 class FrameReader(Generic[T]):

@@ -21,13 +21,15 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from switchback import formats
 from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.limits import MAX_EXPERIMENTS, Count, Instant, Label, Name, StreamId
+from switchback.wire.queries import OpenBlocks
 from switchback.wire.rounding import Rounding
 from switchback.wire.series import SeriesRule
 from switchback.wire.vouch import CacheQuestion, CacheReport, CacheState
 
-PROTOCOL = 1
+PROTOCOL = formats.NODE_PROTOCOL
 Role = Literal["app", "cache", "agent", "source", "reader"]
 """An agent opens a `source` for each process whose series it reads. A `reader` serves no requests itself."""
 
@@ -41,7 +43,7 @@ class Answered(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     next_seq: Count
     """From an Ack. A batch that the sender has lost or given up does not move it."""
-    opening: int
+    install_epoch: int
     revision: int
     """These two are from its latest grant."""
     signature: Annotated[bytes, msgspec.Meta(max_length=32)]
@@ -60,7 +62,7 @@ class Hello(Message, frozen=True, tag=1):
     unanswered_seq: Count
     """The first batch whose answer the sender lacks. The first Ack repeats late answers from here on."""
     reserved_1: str = ""
-    courier: bool = False
+    is_forwarder: bool = False
     """The sender has a spool of this stream, but no proof that the stream's own process is dead.
 
     It may only pass on batches that were already cut. It gets no grant, may not Close, is no sign of life,
@@ -191,6 +193,10 @@ class GrantedRun(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     """The arms that are suspended, while the others go on."""
     may_evict: bool = False
     """An agent may apply an arm that could evict what control keeps."""
+    is_default: bool = False
+    """A launch has been handed over. Control has treatment's settings, and an agent lets go of them."""
+    is_queried: bool = False
+    """A query makes one of its metrics. Like a series, that has no stamps."""
 
     def cancelled(self, earlier: tuple[dict[str, Any], ...]) -> "GrantedRun":
         """With the settings of the version that was in force at a halt, which may have had other arms."""
@@ -269,13 +275,17 @@ class Grant(Message, frozen=True, tag=19):
     """Another agent of its name is connected. A grant comes whenever that changes."""
     away_from_us: int | None = None
     """For a reader that comes after another of its name, when that one ended."""
-    opening: int | None = None
+    install_epoch: int | None = None
     """Names the `init` or restore that opened the install. An operator can go back to an earlier one.
     A restore's is the fleet time at which it began, and any other is 0 or less."""
     caller_keys: tuple[bytes, ...] = ()
     """One for each of the cluster's credentials, if it has several. See caller_keys.py."""
     replacements: tuple[bytes, ...] = ()
     """See `wire.replacements`."""
+    gather_us: Count = 0
+    """Take turns just before the multiples of this, unless it is 0. See `timing.next_turn_us`."""
+    open_blocks: OpenBlocks | None = None
+    """For the owner of a query."""
 
 
 class Closed(Message, frozen=True, tag=20):

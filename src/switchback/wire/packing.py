@@ -10,7 +10,7 @@ A value is rounded up with the probability that leaves its expectation unchanged
 
 from array import array
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import accumulate, groupby, islice, pairwise
 from math import inf
 from zlib import crc32
@@ -21,17 +21,22 @@ from msgspec.structs import replace
 from switchback.wire import _columns
 from switchback.wire.batch import (
     FEWEST_ROWS_FOR_BLOCKS,
+    MOST_BESIDE_EACH,
     TIME_BYTES,
     WIDTH_BYTES,
     Batch,
     Group,
     Packing,
+    Unrecorded,
     compress_blocks,
     decode_batch,
     own_planes,
 )
 from switchback.wire.limits import MAX_COLUMNS, MAX_GROUPS, MAX_METRICS
 from switchback.wire.rounding import EXACT_BITS, TICK_US, Rounding, floor_us
+from switchback.wire.stamp import Stamp
+
+_SHARED_FROM_COUNTS = 3
 
 
 def is_allowed(batch: Batch, rounding: Rounding, arrived_us: int) -> bool:
@@ -50,12 +55,12 @@ def is_allowed(batch: Batch, rounding: Rounding, arrived_us: int) -> bool:
     return True
 
 
-def _kept_bits(group: Group, rounding: Rounding, earliest_arrival_us: float) -> list[int]:
+def _kept_bits(group: Group, rounding: Rounding, earliest_arrival_us: float) -> tuple[int, ...]:
     """A row that is dated after its arrival is stored at its arrival, perhaps in another experiment."""
     as_dated = rounding.kept_bits(group.metrics, group.first_us, group.last_us)
     if earliest_arrival_us >= group.first_us:
         return as_dated
-    return list(map(max, as_dated, rounding.kept_bits(group.metrics, earliest_arrival_us, group.last_us)))
+    return tuple(map(max, as_dated, rounding.kept_bits(group.metrics, earliest_arrival_us, group.last_us)))
 
 
 def smaller_copy(data: bytes, rounding: Rounding | None, watermark_us: int, now_us: int) -> bytes:
@@ -96,7 +101,34 @@ def pack(
         groups.append(replace(group, packing=tuple(Packing(*column[:3], bits) for column, bits in packed)))
     runs = groupby([piece for piece in pieces if piece[1]], lambda piece: piece[0])
     blocks = [b"".join([codes for _, codes in alike]) for _, alike in runs]
-    return replace(batch, format=2, groups=tuple(groups), payload=compress_blocks(blocks) if blocks else b"")
+    copy = replace(batch, format=2, groups=tuple(groups), payload=compress_blocks(blocks) if blocks else b"")
+    return with_unrecorded_each(copy, rounding)
+
+
+def with_unrecorded_each(copy: Batch, rounding: Rounding) -> Batch:
+    """A request is in a block of every experiment, so nearly all of a batch's counts of them are the same."""
+    changes = copy.unrecorded or ()
+    if len(changes) < _SHARED_FROM_COUNTS or not (rounding.reads_unrecorded_each and copy.groups):
+        return copy
+    usual = sorted([each.change for each in changes])[len(changes) // 2]
+    others = _changed(changes, copy.groups[-1].stamps, -usual)
+    is_shorter = len(others) < min(len(changes), MOST_BESIDE_EACH)
+    return replace(copy, unrecorded=others, unrecorded_each=usual) if is_shorter else copy
+
+
+def without_rows(batch: Batch, checksum: int) -> Batch:
+    """A copy that says all else."""
+    if change := batch.unrecorded_each:
+        changes = (Unrecorded(each.experiment, each.block, change) for each in batch.groups[-1].stamps)
+        batch = replace(batch, unrecorded=(*(batch.unrecorded or ()), *changes), unrecorded_each=0)
+    return replace(batch, format=2, groups=(), payload=b"", copy_of=checksum)
+
+
+def _changed(changes: Iterable[Unrecorded], stamps: Iterable[Stamp], by: int) -> tuple[Unrecorded, ...]:
+    totals = {(stamp.experiment, stamp.block): by for stamp in stamps}
+    for each in changes:
+        totals[each.experiment, each.block] = totals.get((each.experiment, each.block), 0) + each.change
+    return tuple([Unrecorded(*block, change) for block, change in totals.items() if change])
 
 
 def _floored(

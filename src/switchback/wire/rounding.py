@@ -1,5 +1,6 @@
 """How far a cluster's experiments let nodes round times and values. On shared rows, the finest wins."""
 
+from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from math import gcd
@@ -12,6 +13,7 @@ from switchback.wire.limits import guard_us_of
 TICK_US = 1000
 EXACT_BITS = 52
 """After the binary point of a float64."""
+_MOST_ANSWERS = 64
 
 
 class Use(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -47,6 +49,8 @@ class Rounding(msgspec.Struct, frozen=True, array_like=True, dict=True):
     since_us: int = 0
     """Earlier rows may have other uses too, and stay exact."""
     uses: tuple[Use, ...] = ()
+    reads_unrecorded_each: bool = False
+    """Whether the server knows that field of a batch."""
 
     @cached_property
     def ragged_uses(self) -> list[Use]:
@@ -58,15 +62,33 @@ class Rounding(msgspec.Struct, frozen=True, array_like=True, dict=True):
             if use.from_us <= until_us and after_us < use.to_us:
                 yield from use.ragged_edges_us(after_us, until_us)
 
-    def kept_bits(self, metrics: Sequence[str], first_us: float, last_us: int) -> list[int]:
+    def kept_bits(self, metrics: tuple[str, ...], first_us: float, last_us: int) -> tuple[int, ...]:
         """The fewest for each metric. One that no experiment uses stays exact."""
+        edges_us, answers = self._edges_us, self._answers
+        question = metrics, bisect_right(edges_us, first_us), bisect_right(edges_us, last_us)
+        if (bits := answers.get(question)) is None:
+            if len(answers) >= _MOST_ANSWERS:
+                answers.clear()
+            bits = answers[question] = self._find_kept_bits(metrics, first_us, last_us)
+        return bits
+
+    @cached_property
+    def _edges_us(self) -> list[int]:
+        """Between two of these, all times have the same uses."""
+        return sorted({self.since_us, *(us for use in self.uses for us in (use.from_us, use.to_us))})
+
+    @cached_property
+    def _answers(self) -> dict[tuple[tuple[str, ...], int, int], tuple[int, ...]]:
+        return {}
+
+    def _find_kept_bits(self, metrics: Sequence[str], first_us: float, last_us: int) -> tuple[int, ...]:
         wanted = [0] * len(metrics)
         for use in self.uses if first_us >= self.since_us else ():
             if use.from_us <= last_us and first_us < use.to_us:
                 for column, name in enumerate(metrics):
                     if (bits := use.kept_bits.get(name, 0)) > wanted[column]:
                         wanted[column] = bits
-        return [bits or EXACT_BITS for bits in wanted]
+        return tuple([bits or EXACT_BITS for bits in wanted])
 
 
 def floor_us(time_us: int) -> int:

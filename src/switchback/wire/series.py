@@ -1,15 +1,17 @@
 """What is said about sources: processes whose own counters and histograms an agent reads for them."""
 
 from collections.abc import Iterable
-from operator import attrgetter
+from operator import add, attrgetter
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
 
 from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS, MAX_METRICS, Count, Instant, Label
+from switchback.wire.queries import QueryState
 
 MAX_PROBLEMS = 24
+MAX_NAME_USES = 1024
 MAX_UNCERTAIN = 1 << 40
 MAX_PROBLEM_CHARACTERS = 300
 MAX_SELECTOR_CHARACTERS = 512
@@ -55,6 +57,38 @@ class SourceProblem(msgspec.Struct, frozen=True, array_like=True, gc=False):
     metric: Annotated[str, Meta(max_length=MAX_LABEL_CHARACTERS)] = ""
 
 
+class NameUse(msgspec.Struct, frozen=True, array_like=True, gc=False, order=True):
+    """How many processes of one kind stand in each way to one of a metric's names. Seals hold it, so append
+    nothing. `agent.series.name_use` has the four ways."""
+
+    metric: Label
+    key: Count
+    """Stands for the name and the kind of process."""
+    is_in_every_request: bool = False
+    """It is about requests, and not readings. A process is then `steady` if it counts nearly all of them in
+    the name, and `without` if it has served many."""
+    steady: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
+    quiet: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
+    without: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
+    waiting: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
+    dropped: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
+    """Those of the last two that once had it."""
+
+    @property
+    def counts(self) -> tuple[int, ...]:
+        return self.steady, self.quiet, self.without, self.waiting, self.dropped
+
+
+def added_up(uses: Iterable[NameUse]) -> tuple[NameUse, ...]:
+    """One for each name and kind, in order."""
+    totals: dict[tuple[str, int, bool], list[int]] = {}
+    for use in uses:
+        so_far = totals.setdefault((use.metric, use.key, use.is_in_every_request), [0] * len(use.counts))
+        so_far[:] = map(add, so_far, use.counts)
+    kept = sorted(totals.items())[:MAX_NAME_USES]
+    return tuple(NameUse(*name, *(min(each, (1 << 32) - 1) for each in counts)) for name, counts in kept)
+
+
 class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     problems: Annotated[tuple[SourceProblem, ...], Meta(max_length=MAX_PROBLEMS)] = ()
     server: Annotated[str, Meta(max_length=MAX_LABEL_CHARACTERS)] = ""
@@ -71,6 +105,9 @@ class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Metrics that are sums, each with a bit for every term that none of the agent's sources has shown."""
     central: bool = False
     """It is a store of many processes' series, such as a Prometheus."""
+    names: Annotated[tuple[NameUse, ...], Meta(max_length=MAX_NAME_USES)] = ()
+    query: QueryState | None = None
+    """From the owner of a query."""
 
 
 def is_same_start(one_us: int, other_us: int) -> bool:

@@ -1,8 +1,8 @@
 """What a node applied to a request. A stamp is made once and never changed."""
 
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping
 from enum import IntEnum
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 import msgspec
 
@@ -68,6 +68,25 @@ class Stamp(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The block in which the request began."""
     arm: Arm
     status: Status
+
+
+class SharedStamps(tuple[Stamp, ...]):
+    """The stamps of many groups, as one object. What follows from them is worked out once."""
+
+    @cached_property
+    def by_experiment(self) -> dict[str, Stamp]:
+        return {stamp.experiment: stamp for stamp in self}
+
+    @cached_property
+    def _hash(self) -> int:
+        return super().__hash__()
+
+    def __hash__(self) -> int:
+        return self._hash
+
+
+def by_experiment(stamps: tuple[Stamp, ...]) -> Mapping[str, Stamp]:
+    return (stamps if isinstance(stamps, SharedStamps) else SharedStamps(stamps)).by_experiment
 
 
 class _TokenStamp(Stamp, frozen=True):

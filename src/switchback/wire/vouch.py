@@ -49,6 +49,8 @@ class CacheQuestion(msgspec.Struct, frozen=True, array_like=True):
     candidates: dict[str, dict[str, Any]] = {}
     """By name, the settings to try in place of `treatment`."""
     may_evict: bool = False
+    queries: dict[str, str] = {}
+    """By metric, the name of the agent that is to try its query."""
 
 
 class CacheAnswer(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -62,6 +64,8 @@ class CacheAnswer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How long a flip may take, which the washout must cover. 0 if it is not known to take time."""
     warning: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)] = ""
     """What an arm that is allowed would cost the cache."""
+    identity: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)] = ""
+    """As in the agent's `Reading`."""
 
 
 class CacheFinding(msgspec.Struct, frozen=True):
@@ -73,6 +77,17 @@ class CacheFinding(msgspec.Struct, frozen=True):
     tried_treatment: bool = False
     converges_us: int = 0
     warning: str = ""
+    identity: str = ""
+    """The same for two agents of one target. That is sure only if it begins with `server:`."""
+    shared_by: str = ""
+    """The pattern of the clusters for which its agent drives it, if it is shared."""
+
+
+class Sharing(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One agent drives the target for every cluster that matches."""
+
+    pattern: Label
+    settings: Names
 
 
 class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -106,6 +121,7 @@ class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rollback_us: tuple[Instant, Instant] | None = None
     """An `undone_us` after the first of these, and up to the second, shows that `rolled_back` was no
     person's doing. The second is when that was seen."""
+    sharing: Sharing | None = None
 
 
 class Duty(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -7,7 +7,7 @@ import msgspec
 from switchback.schedule.durations import UNITS_US, format_duration, format_second
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.forecast import DiskForecast, Disks, Traffic, forecast
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wording.format import listed, size
 
 MAKE_ROOM = "Add disk, set `switchback retention`, or edit an experiment's `precision` or `keep_raw`."
@@ -30,12 +30,16 @@ def outlook(found: DiskForecast) -> str:
 
 
 def ways_out(
-    others: Sequence[History], experiment: Experiment, traffic: Sequence[Traffic], disks: Disks, now_us: int
+    others: Sequence[ExperimentRecord],
+    experiment: Experiment,
+    traffic: Sequence[Traffic],
+    disks: Disks,
+    now_us: int,
 ) -> str:
     """For an experiment that does not fit beside the others. Only what would help is named."""
 
     def tried(changed: Experiment) -> DiskForecast:
-        return forecast([*others, History.begin(changed)], traffic, disks, now_us)
+        return forecast([*others, ExperimentRecord.begin(changed)], traffic, disks, now_us)
 
     ways, as_it_is = [], tried(experiment)
     floats = {name for shard in traffic for name, column in shard.columns.items() if column.exact_bits_per_s}

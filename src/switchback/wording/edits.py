@@ -8,7 +8,7 @@ import msgspec
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.implied import without_implied
-from switchback.schedule.versions import History, Version
+from switchback.schedule.versions import ExperimentRecord, Version
 from switchback.schedule.views import Summary
 from switchback.wording.candidates import describe_step
 from switchback.wording.format import instant, listed
@@ -17,36 +17,41 @@ from switchback.wording.states import given_reason, where_halted
 MAX_CHANGES = 12
 
 
-def describe_version(history: History, version: Version) -> str:
+def describe_version(record: ExperimentRecord, version: Version) -> str:
     when = (
         f"from block {version.first_block:,}, at {instant(version.experiment.start_of(version.first_block))}"
     )
-    loss, start_us = history.loss, version.experiment.start_of(version.first_block)
-    halted_us = loss.halted_us if loss else history.halted_us  # A restore dates its own halt back.
+    loss, start_us = record.loss, version.experiment.start_of(version.first_block)
+    halted_us = loss.halted_us if loss else record.halted_us  # A restore dates its own halt back.
     if halted_us is not None and halted_us <= start_us:
         when = "which never took effect, as the halt came first"
     elif loss and loss.leases_end_us <= start_us:
         when = "which never took effect, as the restore came first"
-    elif (later := history.version_at(version.first_block)) is not version:
+    elif (later := record.version_at(version.first_block)) is not version:
         when = f"which version {later.number} replaced before it took effect"
     elif loss and loss.restored_us <= start_us:
         when += ", but only on nodes that had not heard of the restore"
     text = f"version {version.number}, {when}"
     if version.number == 1:
         return text
-    found = list(changes(history.versions[version.number - 2].experiment, version.experiment))
+    found = list(changes(record.versions[version.number - 2].experiment, version.experiment))
     more = [f"and {len(found) - MAX_CHANGES:,} more"] * (len(found) > MAX_CHANGES)
     return f"{text}: {'; '.join([*found[:MAX_CHANGES], *more])}"
 
 
-def describe_halt(history: History, halted_us: int) -> str:
-    where = where_halted(msgspec.structs.replace(Summary.of(history, halted_us), halted_us=halted_us))
-    why = history.halted_itself
-    return f"{where}: {why}" if why else where + given_reason(history.halt_reason)
+def describe_halt(record: ExperimentRecord, halted_us: int) -> str:
+    where = where_halted(msgspec.structs.replace(Summary.of(record, halted_us), halted_us=halted_us))
+    why = record.halted_itself
+    return f"{where}: {why}" if why else where + given_reason(record.halt_reason)
 
 
 def changes(old: Experiment, new: Experiment) -> Iterator[str]:
     """In the words of the experiment file."""
+    if new.launch:
+        stage = new.launch.stages[-1]
+        step = f"launched to {stage.share:.0%} from block {stage.first_block:,}"
+        yield "handed over" if new.launch.handed_over_us else step
+        return
     if old.screen and new.screen and len(new.screen.steps) > len(old.screen.steps):
         yield describe_step(new.screen.steps[-1])
         return
@@ -70,7 +75,7 @@ def changes(old: Experiment, new: Experiment) -> Iterator[str]:
 
 def _fields(experiment: Experiment, other: Experiment) -> Iterator[tuple[str, str]]:
     fields = msgspec.structs.asdict(experiment)
-    del fields["ramp_block"], fields["layout"], fields["screen"]  # No file has them.
+    del fields["ramp_block"], fields["layout"], fields["variant"], fields["screen"]  # No file has them.
     yield "start", instant(fields.pop("start_us"))
     fields["duration_us"] = fields.pop("blocks") * experiment.block_us
     fields["clusters"] = {
@@ -79,6 +84,10 @@ def _fields(experiment: Experiment, other: Experiment) -> Iterator[tuple[str, st
     listed_metrics = without_implied(experiment).metrics.items()
     fields["metrics"] = {
         name: msgspec.structs.asdict(one) | {"implied": None} for name, one in listed_metrics
+    }
+    fields["metrics"] |= {
+        name: msgspec.structs.asdict(one) | {"implied": None, "role": "report"}
+        for name, one in fields.pop("reported").items()
     }
     fields["metrics"] |= dict.fromkeys(fields.pop("unguarded"), False)
     for name, value in fields.items():

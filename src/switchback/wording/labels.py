@@ -29,7 +29,10 @@ def notes(breakdown: Breakdown) -> list[str]:
         "The intervals allow for the number of values."
     ]
     if rows[-1].value is None and not any(row.metrics[0].count for row in rows[:-1]):
-        lines.append(f"No measurement had a listed value of {breakdown.label}. Check how nodes spell them.")
+        lines.append(
+            f"No value of {rows[0].metrics[0].metric} came with a listed value of {breakdown.label}. "
+            "Check how nodes spell them. A metric from an agent's `--hits`, or a gauge, has no labels."
+        )
     elif any(row.metrics[0].effect is None for row in rows):
         lines.append(f"A value has numbers once {MIN_PAIRS} short pairs have it in both their blocks.")
     if any(row.mix_changed for row in rows):

@@ -16,7 +16,7 @@ class Part(NamedTuple):
     name: str
     zone: str = ""
     works: bool = True
-    has_seat: bool = False
+    has_etcd_member: bool = False
     votes: bool = False
     heard: bool = True
     """If not, it is only a seat in a bundle, and has no copies and no zone."""
@@ -102,12 +102,15 @@ def _harms(parts: Sequence[Part], layout: Layout, kind: str, place_of: Callable[
 
 def _harm(parts: Sequence[Part], layout: Layout, lost: Collection[str]) -> str:
     """What the loss of those servers would do. Empty if nothing."""
-    seats, left = sum(part.has_seat for part in parts), [part for part in parts if part.name not in lost]
-    if 2 * sum(part.has_seat for part in parts if part.name in lost) > seats:
+    etcd_members, left = (
+        sum(part.has_etcd_member for part in parts),
+        [part for part in parts if part.name not in lost],
+    )
+    if 2 * sum(part.has_etcd_member for part in parts if part.name in lost) > etcd_members:
         return "it stops, and may need a restore or a rebuild, since most of etcd's seats are there"
     takes_a_home = any(home.zones.keys() <= set(lost) for home in layout.homes.values())
     stops = f"{HOME_LOSS}, and it stops" if takes_a_home else "it loses nothing, but stops"
-    if 2 * sum(part.votes for part in left) <= seats:
+    if 2 * sum(part.votes for part in left) <= etcd_members:
         return f"{stops} until etcd has a quorum"
     storing = {part.name for part in parts if part.works}
     if not layout.is_safe(storing.difference(lost)):

@@ -8,10 +8,20 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from switchback.analysis.report import SHIP, Check, LabelEffect, MetricResult, Results, Verdict
+from switchback.analysis.report import (
+    SHIP,
+    Check,
+    Interval,
+    LabelEffect,
+    MetricResult,
+    Results,
+    Verdict,
+    Worth,
+)
 from switchback.analysis.verdicts.amounts import amount, most_harm, size_of
 from switchback.analysis.verdicts.amounts import as_shown as as_shown
-from switchback.schedule.versions import History
+from switchback.analysis.verdicts.direct_words import direct_change, tests_to_come
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wording.format import count, label, number, signed
 
 WITHHELD = "Not to be trusted: a check failed."
@@ -39,6 +49,8 @@ def standing(results: Results, row: MetricResult) -> Standing:
     """No row may look like a reason to ship while the verdict as a whole is open."""
     if is_withheld(results, row):
         return Standing("withheld", "Withheld")
+    if row.reports:
+        return Standing("undecided", "Reported")
     if row.verdict == "harmful":
         return Standing("harmful", "Harmful")
     if not row.primary:
@@ -62,6 +74,8 @@ def _of_guardrail(results: Results, row: MetricResult) -> Standing:
     if row.low is None or row.high is None:
         return Standing("undecided", "Undecided")
     least, most = (row.low, row.high) if row.better == "lower" else (-row.high, -row.low)
+    if row.guard == "unproven" and row.margin is not None and 0 < least <= row.margin < most:
+        return Standing("worse", "Worse, maybe past its margin")
     if least > 0:
         return (
             Standing("suspect", "Worse, within its margin")
@@ -79,24 +93,38 @@ def _of_guardrail(results: Results, row: MetricResult) -> Standing:
         return Standing("undecided", "Undecided")
     if row.launch.low is None:
         return Standing("undecided", "Short run only")
+    if row.guard == "unproven" and most <= (row.tolerated or 0):
+        return Standing("undecided", "Too early to tell")
     return Standing("undecided", "Too coarse to tell" if row.guard == "coarse" else "Harm not ruled out")
 
 
-def margin_of(row: MetricResult) -> str:
-    """Such as `0.75 ms (1%)`. Empty if it has none.
+def in_table(row: MetricResult) -> MetricResult:
+    """As shown, but with no range in percent where that would contradict "within its margin".
 
     The rule goes by the metric's units. A range in percent has control's error too, so it can pass a margin
-    that the metric keeps. The margin then has no percent.
+    that the metric keeps.
     """
+    row = as_shown(row)
+    if row.guard != "safe" or row.margin is None or not row.control:
+        return row
+    worst = row.relative.high if row.better == "lower" else -(row.relative.low or 0)
+    passes = (worst or 0) > row.margin / abs(row.control)
+    return replace(row, relative=Interval(row.relative.effect)) if passes else row
+
+
+def margin_of(row: MetricResult) -> str:
+    """Such as `0.75 ms (1%)`. Empty if it has none."""
     if row.margin is None:
         return ""
-    size, ends = size_of(row, row.margin), as_shown(row).relative
-    if not row.control or ends.effect is None:
+    size = size_of(row, row.margin)
+    if not row.control or as_shown(row).relative.effect is None:
         return size
-    share, worst = row.margin / abs(row.control), ends.high if row.better == "lower" else -(ends.low or 0)
-    if row.guard == "safe" and (worst or 0) > share:
-        return size
-    return f"{size} ({amount(100 * share, digits=2)}%)"
+    return f"{size} ({amount(100 * row.margin / abs(row.control), digits=2)}%)"
+
+
+def why_blank(row: MetricResult) -> str:
+    """For a metric that only reports, whose reasons are not among the verdict's. Empty if it has numbers."""
+    return " ".join(row.reasons) if row.reports and row.effect is None else ""
 
 
 def in_points(row: MetricResult) -> MetricResult:
@@ -114,9 +142,52 @@ def control_of(row: MetricResult) -> str:
 
 
 def effect_sentence(row: MetricResult) -> str:
-    row = in_points(row)
+    row = in_points(as_shown(row))
     ends = f", from {signed(row.low)} to {signed(row.high)}" * (row.low is not None)
     return f"Effect on {row.name}: {signed(row.effect, row.unit)}{ends}. That is treatment minus control."
+
+
+def worth_sentence(name: str, worth: Worth) -> str:
+    def money(value: float) -> str:
+        return number(float(f"{abs(value):.3g}"))
+
+    saving, low, high = worth.saving or 0, worth.low, worth.high
+    if not saving and low is not None and high is not None:
+        return (
+            f"The change in {name} shows no saving and no cost: anything from a cost of {money(low)} to a "
+            f"saving of {money(high)} {worth.currency} a month."
+        )
+    verb = "costs" if saving < 0 else "saves"
+    text = f"The change in {name} {verb} about {money(saving)} {worth.currency} a month"
+    if low is None or high is None:
+        return f"{text}, with no interval yet."
+    if low < 0 < high:
+        return f"{text}: anything from a cost of {money(low)} to a saving of {money(high)}."
+    return f"{text}: from {' to '.join(map(money, sorted((low, high), key=abs)))}."
+
+
+def worth_sentences(results: Results) -> list[str]:
+    """Each rests on the interval that its row shows. Empty if no row that can be trusted has a worth."""
+    rows = (as_shown(row) for row in (*results.metrics, *results.reported) if not is_withheld(results, row))
+    found = [worth_sentence(row.name, row.worth) for row in rows if row.worth]
+    short = "" if results.covers_us else " It is only the short-run effect."
+    return [*found, f"That is 30 days of this run's traffic.{short}"] if found else []
+
+
+def about(results: Results) -> str:
+    """What the file says of its purpose and its people, on one line."""
+    parts = results.description, f"Owner: {results.owner}" * bool(results.owner), results.link
+    return " · ".join(filter(None, parts))
+
+
+def direct_lines(results: Results) -> list[str]:
+    """The direct effect, and what is still being tested. Neither is repeated from the first line."""
+    if results.verdict == "withheld":
+        return []
+    lines = [tests_to_come(results)] * (results.verdict == "undecided")
+    if results.direct and (change := direct_change(results)) not in results.headline:
+        lines.insert(0, f"In the first hours and {change}. A launch can differ from that.")
+    return [line for line in lines if line and line not in results.headline]
 
 
 def doubts(results: Results) -> list[tuple[MetricResult, Check]]:
@@ -149,7 +220,7 @@ def _why_earlier(results: Results) -> str:
 
 
 def left_out(results: Results) -> list[LeftOut]:
-    """The sealed blocks that the numbers do not use."""
+    """The blocks that the numbers do not use."""
     spans = []
     if results.seals and results.seals.first_block:
         spans.append(LeftOut(0, results.seals.first_block, _why_earlier(results)))
@@ -159,7 +230,7 @@ def left_out(results: Results) -> list[LeftOut]:
             spans[-1] = spans[-1]._replace(end_block=2 * pair + 2)
         else:
             spans.append(LeftOut(2 * pair, 2 * pair + 2, why))
-    return spans
+    return [*(LeftOut(*each, "quiet") for each in results.quiet_blocks), *spans]
 
 
 def pairs_left_out(results: Results) -> list[int]:
@@ -173,8 +244,8 @@ def pairs_set_aside(results: Results) -> tuple[int, ...]:
     return both.pairs if both and both.without.effect == results.effect else ()
 
 
-def reasons_set_aside(history: History, block: int) -> list[str]:
-    return [each.reason for each in history.set_asides if block // 2 in each.pairs(history.experiment)]
+def reasons_set_aside(record: ExperimentRecord, block: int) -> list[str]:
+    return [each.reason for each in record.set_asides if block // 2 in each.pairs(record.experiment)]
 
 
 def omissions(results: Results) -> str:
@@ -194,10 +265,17 @@ def omissions(results: Results) -> str:
 def evidence(results: Results) -> str:
     if results.ranking and not results.winner:
         return f"From {count(results.ranking.blocks, 'block')} of the screen."
-    used = results.pairs - results.suspended_pairs - len(pairs_left_out(results))
+    sealed = range(results.seals.first_block // 2, results.seals.last_block // 2 + 1) if results.seals else ()
+    quiet = {
+        pair for first, end in results.quiet_blocks for pair in range(first // 2, end // 2) if pair in sealed
+    }
+    used = results.pairs - results.suspended_pairs - len(quiet.union(pairs_left_out(results)))
+    besides = f" ({len(quiet):,} more {'was' if len(quiet) == 1 else 'were'} quiet)" * bool(quiet)
     pairs = count(used, "pair")
     if results.planned_pairs is not None and not results.running and results.look != "final":
-        return f"From {pairs} of blocks. It did not stop at its planned end, so this counts as an early look."
+        early = "It did not stop at its planned end, so this counts as an early look."
+        return f"From {pairs} of blocks{besides}. {early}"
     if results.planned_pairs is not None:
         pairs = f"{used:,} of {count(results.planned_pairs, 'pair')}"
-    return f"From {pairs} of blocks, at {'the planned end' if results.look == 'final' else 'an early look'}."
+    look = "the planned end" if results.look == "final" else "an early look"
+    return f"From {pairs} of blocks{besides}, at {look}."

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.results import results
-from switchback.ledger.seal import CACHE_UNCONFIRMED, Doubt, Explained
+from switchback.ledger.seal import CACHE_UNCONFIRMED, Explained, UnconfirmedSpan
 from switchback.schedule.experiment import Metric
 from switchback.schedule.plan import SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from tests.analysis.test_counts import dying
 from tests.analysis.worlds import experiment, seals, summary
 
@@ -22,7 +22,9 @@ def synced(seal, share, cause="overwritten", **fields):
     (rest,) = seals(PLAN, range(plan.block, plan.block + 1), requests=seal.confirmed[0] - lost, **fields)
     span = "shop/deployment/fares", plan.end_us - int((plan.end_us - plan.start_us) * share), plan.end_us
     excluded = {CACHE_UNCONFIRMED: (lost,) * len(seal.confirmed)}
-    return replace(rest, excluded=excluded, doubts=(Doubt(*span),), causes=(Explained(*span, cause),))
+    return replace(
+        rest, excluded=excluded, doubts=(UnconfirmedSpan(*span),), causes=(Explained(*span, cause),)
+    )
 
 
 def after_a_sync(pair, share, harm=lambda seal: seal, **how):
@@ -31,7 +33,7 @@ def after_a_sync(pair, share, harm=lambda seal: seal, **how):
         for each in range(PLAN.blocks // 2)
         for seal in seals(PLAN, range(2 * each, 2 * each + 2), requests=200 - 2 * abs(each - PEAK_PAIR))
     ]
-    return results(Panel.of(sealed), History.begin(PLAN))
+    return results(Panel.of(sealed), ExperimentRecord.begin(PLAN))
 
 
 @pytest.mark.parametrize("share", [0.3, 0.5, 0.9])
@@ -72,4 +74,7 @@ def test_so_does_a_rollback_of_one_that_failed_fast_when_only_the_latency_showed
         return replace(seal, plan=replace(seal.plan, metrics=tuple(metrics)), metrics=metrics)
 
     plan = replace(PLAN, metrics=PLAN.metrics | {"error": Metric("lower", margin=0.01)})
-    assert results(Panel.of(map(served, seals(PLAN, requests=200))), History.begin(plan)).verdict == verdict
+    assert (
+        results(Panel.of(map(served, seals(PLAN, requests=200))), ExperimentRecord.begin(plan)).verdict
+        == verdict
+    )

@@ -15,7 +15,7 @@ from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import Reading
 from switchback.agent.series.rules import UNLISTED, rules_of
 from switchback.agent.series.stamps import Past, Stamps
-from switchback.clock import Fix, Interval
+from switchback.clock import Interval, TimeBounds
 from switchback.node.stamper import GrantState
 from switchback.spans import union
 from switchback.wire.messages import ExperimentGrant, GrantedRun
@@ -161,7 +161,7 @@ class Bench:
         expires_us = 0 if self.is_suspended else now_us + 200 * S
         grant = ExperimentGrant("e", us(0), 100 * S, 200 * S, expires_us, False, (run,), self.is_suspended)
         stamps = Stamps(
-            GrantState((grant,), 0, Fix(0, Interval(now_us, now_us))), 0, self._past, self.listings
+            GrantState((grant,), 0, TimeBounds(0, Interval(now_us, now_us))), 0, self._past, self.listings
         )
         settled = self.meter.settle(stamps, self.watermark_us, final)
         for rows in (rows for part in settled.parts for rows in part.rows):

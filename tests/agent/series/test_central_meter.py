@@ -12,7 +12,7 @@ from switchback.agent.central.meter import ClusterMeter
 from switchback.agent.central.queries import selectors_for, spellings
 from switchback.agent.central.stored import Matrix
 from switchback.agent.series.stamps import Past, Stamps
-from switchback.clock import Fix, Interval
+from switchback.clock import Interval, TimeBounds
 from switchback.node.stamper import GrantState
 from switchback.spans import union
 from switchback.wire.batch import Death
@@ -47,7 +47,7 @@ class Bench:
             body = json.dumps(
                 {"result": [{"metric": json.loads(each), **its} for each, its in found.items()]}
             )
-            stamps = Stamps(GrantState((grant,), 0, Fix(0, Interval(us(now_s), us(now_s)))), 0, past)
+            stamps = Stamps(GrantState((grant,), 0, TimeBounds(0, Interval(us(now_s), us(now_s)))), 0, past)
             answer = msgspec.json.decode(body, type=Matrix).result
             self._keep(self.meter.take(answer, rules(*self._rules), stamps, us(now_s)), from_us)
         return self

@@ -4,11 +4,11 @@ refused. Those that remain are limits, and expected failures. The healthy servic
 
 import pytest
 
+from switchback.agent.series.duplicate_targets import DuplicateTargets
 from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.identity import NO_START, RELAYED_DELTAS
 from switchback.agent.series.points import Reading
 from switchback.agent.series.turnover import Turnover
-from switchback.agent.series.twins import Twins
 from tests.agent.series.meters import (
     Bench,
     S,
@@ -89,13 +89,15 @@ def test_a_page_at_two_addresses_is_one_server_by_its_run_id_or_is_refused():
 
 
 def by_turns(run_id):
-    twins = Twins()
+    duplicate_targets = DuplicateTargets()
     for port, name in enumerate("ab"):
-        twins.add(name, [("127.0.0.1", port, "/metrics", "")])
+        duplicate_targets.add(name, [("127.0.0.1", port, "/metrics", "")])
     for at, name in enumerate("ab" * 8):
         text = page({"200": 5000 + 10 * at}) + f'\ncache_instance_info{{run_id="{run_id}"}} 1'
-        twins.see(name, Reading(parse_exposition(text.encode(), rules(ONE)), at, at, (0, 0), True))
-    return twins
+        duplicate_targets.see(
+            name, Reading(parse_exposition(text.encode(), rules(ONE)), at, at, (0, 0), True)
+        )
+    return duplicate_targets
 
 
 @pytest.mark.parametrize("replaced_s", [59, pytest.param(120, marks=same_bytes_as("scaling in and out"))])

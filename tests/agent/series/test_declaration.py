@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from switchback.errors import InputError
 from switchback.schedule import changes
 from switchback.schedule.files import parse_experiment
-from switchback.schedule.versions import History, decode_history
+from switchback.schedule.versions import ExperimentRecord, decode_record
 
 PLAIN = 'series = "errors_total", per = "asked_total"'
 
@@ -47,7 +47,7 @@ def test_check_says_so_too(cli, tmp_path):
 
 
 def test_a_stored_experiment_loads_and_can_be_edited_until_its_series_change():
-    stored = decode_history(History.begin(old := parsed(PLAIN), 0, "", "").encode())
+    stored = decode_record(ExperimentRecord.begin(old := parsed(PLAIN), 0, "", "").encode())
     assert b"counter" not in stored.encode() and stored.experiment.series_rules[0].counter == ""
 
     def edited(experiment):

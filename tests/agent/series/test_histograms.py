@@ -82,3 +82,31 @@ def test_a_rare_series_whose_sum_is_one_call_behind_its_buckets_costs_nothing():
         )
         bench.scrape(at_s, "".join(lines), -50.5)
     assert bench.included("ms") == (63, pytest.approx(5_160_000)) and not bench.named("ms")
+
+
+def with_sums(*sums, count=12):
+    """After 30 sound readings, these. Each has that many values of 100, in a narrow bucket."""
+    bench, total = Bench(MS, uncounted_from_s=0), 0
+    for at_s, more in enumerate([0, *[count] * 30, *sums]):
+        total += 100 * more
+        page = f'took_bucket{{le="99"}} 0\ntook_bucket{{le="100"}} {count * at_s}\n'
+        bench.scrape(at_s, f"{page}took_count {count * at_s}\ntook_sum {total}", -50.5)
+    return bench
+
+
+@pytest.mark.parametrize("count, sums", [(12, [16, 8]), (12, [15, 14, 7]), (1, [2, 0])], ids=str)
+def test_a_page_that_is_written_while_values_come_costs_nothing(count, sums):
+    """Python's client reads its buckets one by one, and then its sum."""
+    bench, values = with_sums(*sums, count=count), count * (30 + len(sums))
+    assert bench.included("ms") == (values, pytest.approx(100_000 * values)) and not bench.named("ms")
+
+
+@pytest.mark.parametrize(
+    "sums, believed",
+    [([0, 0], 0), ([8, 8], 0), ([24, 24], 0), ([16, 0, 0], 1), ([16, 12, 8], 2), ([16] * 5, 2)],
+    ids=["frozen", "slow", "doubled", "ahead and then frozen", "short with no lead", "ever further ahead"],
+)
+def test_a_sum_that_goes_wrong_is_believed_only_while_it_is_a_few_values_ahead(sums, believed):
+    bench = with_sums(*sums)
+    assert bench.included("ms")[0] == 12 * (30 + believed)
+    assert bench.named("ms") == [(30 + believed, 30 + len(sums))]

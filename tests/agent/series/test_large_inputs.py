@@ -7,7 +7,7 @@ import time
 import pytest
 
 from switchback.agent.series import exposition
-from switchback.agent.series.census import Likeness, counts_of
+from switchback.agent.series.duplicate_probe import Likeness, counts_of
 from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.otlp import by_source, parse_export
 from switchback.agent.series.points import TOO_MANY

@@ -248,7 +248,7 @@ def test_only_a_text_page_that_ends_with_its_connection_may_be_cut(headers, body
         ("errors_total", "errors", "total_errors", 10),
     ],
 )
-def test_a_namesake_is_not_counted_in_an_export_that_lacks_the_metric(selector, own, other, first_s):
+def test_a_name_clash_is_not_counted_in_an_export_that_lacks_the_metric(selector, own, other, first_s):
     bench = Bench(ratio("error", selector, "asked"))
     for at_s in range(10, 60, 10):
         counts = {"asked": 100, other: 20} | ({own: 3} if at_s == first_s else {})
@@ -259,7 +259,7 @@ def test_a_namesake_is_not_counted_in_an_export_that_lacks_the_metric(selector, 
 @pytest.mark.parametrize(
     ("selector", "other"), [("errors", "errors_total"), ("errors_total", "total_errors")]
 )
-def test_a_namesake_is_not_counted_behind_a_collector(selector, other):
+def test_a_name_clash_is_not_counted_behind_a_collector(selector, other):
     (bench := Bench(ratio("error", selector, "asked"), asks_who=True)).line = None
     for at_s in range(10, 60, 10):
         counts = {"asked": 100, other: 20} | ({"errors": 3} if at_s == 10 else {})
@@ -291,11 +291,11 @@ def test_a_counter_that_a_deploy_spells_otherwise_still_counts(names, is_direct)
     assert bench.included("error") == (500, 15) and not bench.named("error")
 
 
-def test_a_namesake_that_was_counted_before_the_metric_first_moved_is_named():
+def test_a_name_clash_that_was_counted_before_the_metric_first_moved_is_named():
     bench = deployed(lambda at_s: ["errors_total" if at_s == 30 else "errors"], True, deploy_s=None)
     assert bench.included("error") == (500, 9) and bench.named("error") == [(0, 30)]
 
 
-def test_namesakes_that_come_by_turns_through_a_collector_are_named():
+def test_name_clashes_that_come_by_turns_through_a_collector_are_named():
     bench = deployed(lambda at_s: ["errors_total" if at_s in (10, 30) else "errors"], is_direct=False)
     assert bench.named("error") == [(30, 50)]

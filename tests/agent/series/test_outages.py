@@ -12,14 +12,14 @@ from msgspec.structs import replace
 
 from switchback.agent.series import receiver
 from switchback.agent.series.cadence import Cadence
+from switchback.agent.series.duplicate_targets import DuplicateTargets
 from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.points import Reading
 from switchback.agent.series.share import Share
 from switchback.agent.series.source import Source
 from switchback.agent.series.sources import Sources
-from switchback.agent.series.twins import Twins
 from switchback.agent.stream import new_spool
-from switchback.clock import Fix, Interval
+from switchback.clock import Interval, TimeBounds
 from switchback.errors import UnavailableError
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.link import Link
@@ -74,7 +74,7 @@ class Line:
 
     def grant(self, source, *experiments, **more):
         self.is_up = True
-        source.on_fix(Fix(self.monotonic_us(), Interval(self.wall_us(), self.wall_us()), 0))
+        source.on_time_bounds(TimeBounds(self.monotonic_us(), Interval(self.wall_us(), self.wall_us()), 0))
         grant = Grant(source.spool.origin.stream, 1, experiments, **{"uncounted_from_us": us(-600)} | more)
         source.link.take_grant(grant, self.monotonic_us())
 
@@ -280,8 +280,8 @@ def test_a_standby_is_named_unless_something_shows_that_the_owner_reads_its_proc
     line, is_local, start, is_named
 ):
     """A start time goes to the servers, which compare it with the owner's."""
-    share = Share("u", source := line.source(), twins := Twins(), is_local=is_local)
-    twins.add("u", [])
+    share = Share("u", source := line.source(), duplicate_targets := DuplicateTargets(), is_local=is_local)
+    duplicate_targets.add("u", [])
     line.keep_up()
     for line.now_s in 0, 5, 10:
         line.grant(source, experiment("e", ONE, 0, 60), uncounted_from_us=None)
@@ -308,7 +308,7 @@ def test_an_idle_source_that_reported_nothing_while_time_was_ahead_counts_afterw
     source.spool.on_rows = rows.extend
     line.grant(source)
     source.report_now()
-    source.on_fix(Fix(line.monotonic_us(), Interval(ahead_us, ahead_us), 0))
+    source.on_time_bounds(TimeBounds(line.monotonic_us(), Interval(ahead_us, ahead_us), 0))
     source.rest(patience_us=0)
     line.grant(source, experiment("e", ratio("asked", "asked", "asked"), 0, 60))
     line.scrape(source, 30, is_answered=True)

@@ -7,11 +7,11 @@ import numpy as np
 import pytest
 
 from switchback.agent.series.discovery import Discovery
+from switchback.agent.series.duplicate_targets import DuplicateTargets
 from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.points import Point, Reading, Series
 from switchback.agent.series.rows import Columns, to_rows
 from switchback.agent.series.rules import rules_of
-from switchback.agent.series.twins import Twins
 from switchback.api.blocks import Gap
 from switchback.errors import InputError
 from switchback.schedule.files import parse_experiment
@@ -232,14 +232,14 @@ def test_no_secret_reaches_a_name():
 
 @pytest.mark.parametrize(("offset", "others"), [(0, {"a"}), (1000, set()), (-1000, set())])
 def test_two_names_for_one_address_are_one_source_unless_their_counts_differ(offset, others):
-    twins = Twins()
+    duplicate_targets = DuplicateTargets()
     for name, port in ("a", 1), ("b", 1), ("c", 2):
-        twins.add(name, [("127.0.0.1", port, "/metrics", "")])
+        duplicate_targets.add(name, [("127.0.0.1", port, "/metrics", "")])
     for at, name in enumerate("ab" * 8):
         count = 5000 + 10 * at + offset * (name == "b")
         page = b'asked_total %d\nasked_total{bad="yes"} %d' % (count, at * 7 % 5)
-        twins.see(name, Reading(parse_exposition(page, RULES), at, at, (0, 0), True))
-    assert twins.of("b") == others and not twins.of("c")
+        duplicate_targets.see(name, Reading(parse_exposition(page, RULES), at, at, (0, 0), True))
+    assert duplicate_targets.of("b") == others and not duplicate_targets.of("c")
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from switchback.agent.series.census import Likeness, counts_of, twins_among
+from switchback.agent.series.duplicate_probe import Likeness, counts_of, duplicate_targets_among
 from switchback.agent.series.identity import NO_ID, NO_START
 from tests.agent.series.meters import ERROR, Bench, Line, T, counter, gauge, level, ratio, us
 from tests.agent.series.test_increases import ONE, page
@@ -266,4 +266,4 @@ def test_blocks_that_a_missed_reading_passes_over_are_named(next_s, named):
 def test_workers_that_were_forked_together_are_not_surely_one_process(cpu_s, is_sure):
     body = "".join(f"c{each}_total {each}\n" for each in range(9)) + f"process_cpu_seconds_total {cpu_s}\n"
     pages = dict.fromkeys("ab", counts_of(body.encode(), Likeness("", 1)))
-    assert list(twins_among(pages, pages, "a", Likeness(""))) == [("b", is_sure)]
+    assert list(duplicate_targets_among(pages, pages, "a", Likeness(""))) == [("b", is_sure)]

@@ -48,13 +48,13 @@ class Screened:
         self.stepper = Stepper(self.catalog, self.reader)
 
     @property
-    def history(self):
-        return self.catalog.history("eviction")
+    def record(self):
+        return self.catalog.record_of("eviction")
 
     async def start(self, **changes):
         await self.catalog.create(wanted := plan(**changes))
         self.owners = {
-            name: Owner(self.world.store, self.store, name, self.history) for name in wanted.weights
+            name: Owner(self.world.store, self.store, name, self.record) for name in wanted.weights
         }
         for owner in self.owners.values():
             await owner.step(0)
@@ -68,13 +68,13 @@ class Screened:
             for name, owner in self.owners.items():
                 while name not in stalled and owner.second // BLOCK_S < self.block:
                     await self._seal_next(owner)
-            await self.stepper.advance(self.history)
-        return await with_ranking(await self.reader.analyze(self.history, results), self.reader, self.history)
+            await self.stepper.advance(self.record)
+        return await with_ranking(await self.reader.analyze(self.record, results), self.reader, self.record)
 
     async def _seal_next(self, owner):
-        owner.schedules = {"eviction": Schedule(self.history)}
+        owner.schedules = {"eviction": Schedule(self.record)}
         stamp = owner.stamp(block := owner.second // BLOCK_S, "eviction")
-        name, (last, stay) = self.history.arm_name(stamp.version, stamp.arm), self._stays.get(owner, ("", 0))
+        name, (last, stay) = self.record.arm_name(stamp.version, stamp.arm), self._stays.get(owner, ("", 0))
         self._stays[owner] = name, (stay := (stay + 1) * (name == last))
         if (means := self._serve(name, stay)) is None:
             stamp, means = owner.stamp(block, "eviction", Status.APPLY_FAILED), {"ms": 1}

@@ -21,7 +21,7 @@ async def screened(failure, fails, clusters="abcd", blocks=90):
     )
     await screen.start(blocks=blocks, weights=dict.fromkeys(clusters, 1.0))
     found = await screen.run(blocks)
-    assert not (await audited(screen.reader, screen.history)).problems
+    assert not (await audited(screen.reader, screen.record)).problems
     return found
 
 

@@ -37,12 +37,12 @@ async def test_the_best_wins_and_only_fresh_blocks_give_its_verdict():
         assert row.low < row.effect < row.high and row.relative.effect == pytest.approx(
             -GAINS[row.name], abs=0.02
         )
-    last = screen.history.versions[-1]
+    last = screen.record.versions[-1]
     assert found.seals.first_block == last.first_block > found.ranking.blocks
     assert last.experiment.start_of(last.first_block) > last.created_us
-    audit = await audited(screen.reader, screen.history)
+    audit = await audited(screen.reader, screen.record)
     assert (audit.steps, audit.problems) == (last.number - 1, ())
-    exported = sealed_table(screen.owners["a"].seals, {}, (), screen.history)["arm"].to_pylist()
+    exported = sealed_table(screen.owners["a"].seals, {}, (), screen.record)["arm"].to_pylist()
     assert (set(exported[:4]), set(exported[last.first_block :])) == (set(GAINS), {"control", "lfu"})
 
 
@@ -50,16 +50,16 @@ async def test_a_late_cluster_delays_a_step_and_does_not_change_it():
     prompt, late = await Screened().start(), await Screened().start()
     await prompt.run(14)
     found = await late.run(13, stalled="d")
-    assert (found.ranking.blocks, len(late.history.versions)) == (0, 1)
+    assert (found.ranking.blocks, len(late.record.versions)) == (0, 1)
     await late.run(1)
-    ours, theirs = (each.history.experiment.screen.steps[1] for each in (late, prompt))
+    ours, theirs = (each.record.experiment.screen.steps[1] for each in (late, prompt))
     assert ours.first_block > theirs.first_block and replace(ours, first_block=theirs.first_block) == theirs
 
 
 async def test_an_audit_finds_a_step_that_the_rule_did_not_give():
     screen = await Screened().start()
     await screen.run(8)
-    first = replace(screen.history, versions=screen.history.versions[:1])
+    first = replace(screen.record, versions=screen.record.versions[:1])
     step = Step(running=("arc",), judged_blocks=8, dropped={"lfu": "trailed", "random": "trailed"})
     for forged in step, replace(step, judged_blocks=0, dropped=dict.fromkeys(step.dropped, "harmful")):
         ((_, problem),) = (
@@ -77,7 +77,7 @@ async def test_a_candidate_that_gains_by_harming_a_guardrail_does_not_win():
 async def test_a_candidate_that_cannot_be_applied_does_not_win():
     screen = await Screened(lambda name, _: None if name == "lfu" else {"ms": 10 * (1 - GAINS[name])}).start()
     assert statuses(await screen.run(20)) == {"arc": "winner", "random": "trailed", "lfu": "unmeasured"}
-    (concern,) = exclusions([screen.owners["a"].seals[:4]], [screen.history])
+    (concern,) = exclusions([screen.owners["a"].seals[:4]], [screen.record])
     assert concern.text.startswith("a lost lfu block")
 
 
@@ -86,7 +86,7 @@ async def test_an_outage_does_not_use_up_the_screens_time():
     await screen.start(weights={"a": 1.0, "b": 1.0})
     assert (await screen.run(28)).winner is None
     assert (await screen.run(16)).winner
-    assert not (await audited(screen.reader, screen.history)).problems
+    assert not (await audited(screen.reader, screen.record)).problems
 
 
 async def test_one_lost_block_does_not_cost_the_leader_its_win():
@@ -109,7 +109,7 @@ async def test_a_kept_candidate_is_judged_once_it_is_warm(keep, winner):
     found = await screen.run(40)
     assert found.winner == winner
     assert found.ranking.candidates[0].basis == ("long_stays" if keep else "short_blocks")
-    assert not (await audited(screen.reader, screen.history)).problems
+    assert not (await audited(screen.reader, screen.record)).problems
 
 
 @pytest.mark.parametrize(
@@ -130,7 +130,7 @@ async def test_a_harmful_candidate_is_withdrawn_and_dropped_and_the_winner_still
     await screen.run(2)
     times = dict.fromkeys(("from_us", "treated_us", "harmed_us"), screen.world.now_us)
     trip = Trip(metric="ms", rule="twice_as_bad")
-    proven = Suspension(trip=trip, witness="a", candidate="lfu", stage="proven", **times)
+    proven = Suspension(trip=trip, worst_cluster="a", candidate="lfu", stage="proven", **times)
     edition = screen.catalog.edition("a")
     await screen.catalog.suspend("eviction", (), [proven])
     (grant,) = screen.catalog.grants("a")
@@ -139,7 +139,7 @@ async def test_a_harmful_candidate_is_withdrawn_and_dropped_and_the_winner_still
     found = await screen.run(58)
     assert statuses(found) == {"arc": "winner", "random": "trailed", "lfu": "harmful"}
     assert found.headline.startswith("Ship it")
-    assert not (await audited(screen.reader, screen.history)).problems
+    assert not (await audited(screen.reader, screen.record)).problems
 
 
 async def test_an_edit_keeps_the_screen_and_cannot_change_its_rule():
@@ -154,20 +154,20 @@ async def test_an_edit_keeps_the_screen_and_cannot_change_its_rule():
         with pytest.raises(InputError, match="was fixed at `create`"):
             await screen.catalog.edit(plan(**change))
     await screen.catalog.edit(plan(blocks=400))
-    assert screen.history.experiment.screen == screen.history.versions[0].experiment.screen
+    assert screen.record.experiment.screen == screen.record.versions[0].experiment.screen
     assert (await screen.run(12)).winner == "lfu"
     assert not (await screen.catalog.edit(plan(blocks=400))).changed
     assert not (await screen.catalog.create(plan(blocks=400))).changed
-    before = screen.history.experiment
+    before = screen.record.experiment
     await screen.catalog.edit(plan(blocks=200))
-    assert screen.history.experiment == replace(before, blocks=200)
-    assert not (await audited(screen.reader, screen.history)).problems
+    assert screen.record.experiment == replace(before, blocks=200)
+    assert not (await audited(screen.reader, screen.record)).problems
 
 
 async def test_a_screen_that_a_restore_stopped_is_not_given_up():
     screen = await Screened().start()
     await screen.run(4)
-    stopped = changes.end_by_restore(screen.history, dict.fromkeys("abcd", 4), screen.world.now_us)
+    stopped = changes.end_by_restore(screen.record, dict.fromkeys("abcd", 4), screen.world.now_us)
     found = await screen.reader.analyze(stopped, results)
     assert found.next_steps == ("Run `switchback resume eviction`.",)
     assert found.headline.startswith("Do not ship") and not found.running

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.results import results
-from switchback.clock import Fix, Interval
+from switchback.clock import Interval, TimeBounds
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Deliver, Join, Leave, Open, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT
@@ -15,7 +15,7 @@ from switchback.ledger.sources import away_from_us, uncounted_from_us
 from switchback.ledger.state import State
 from switchback.schedule.files import parse_experiment
 from switchback.schedule.grants import Schedule
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.messages import Grant
 from tests.agent.series.meters import S, T, us
 from tests.contracts.sources.servers import Servers, now_s
@@ -44,7 +44,9 @@ primary = "{primary}"
 control = {{ size = 1 }}
 treatment = {{ size = 2 }}
 {metrics}"""
-    return replace(History.begin(parse_experiment(file.encode(), "e.toml").experiment), horizon=BLOCKS)
+    return replace(
+        ExperimentRecord.begin(parse_experiment(file.encode(), "e.toml").experiment), horizon=BLOCKS
+    )
 
 
 ARMS = Schedule(history_of(METRICS)).runs("a", 0, BLOCKS)[0].arms
@@ -54,9 +56,9 @@ TREATED = [block for block, arm in enumerate(ARMS) if arm]
 class Ledgers(Servers):
     """For a story with the one cluster `a`."""
 
-    def __init__(self, story, monkeypatch, folder, history):
+    def __init__(self, story, monkeypatch, folder, record):
         super().__init__(story, monkeypatch, folder)
-        self._history, self._schedule, self._opened = history, Schedule(history), 0
+        self._record, self._schedule, self._opened = record, Schedule(record), 0
         self._ledger, self.seals = Ledger(State(LATEST_FORMAT, "a"), is_unlogged=True), []
         self._delivered, self._agents = {}, 0
         self._apply(Upgrade(LATEST_FORMAT))
@@ -73,7 +75,7 @@ class Ledgers(Servers):
         self._advance()
         assert len(self.seals) == BLOCKS
         seals = (replace(each, applied=None) for each in self.seals)  # No agent here drives a setting.
-        return results(Panel.of(seals), self._history)
+        return results(Panel.of(seals), self._record)
 
     def _advance(self):
         self._ledger.advance(us(now_s()), round((now_s() - BEGINS_S) * S))
@@ -101,7 +103,7 @@ class Ledgers(Servers):
     def _grant(self, source):
         clock, state, origin = self._clock, self._ledger.state, source.spool.origin
         granted = tuple(filter(None, [self._schedule.grant("a", us(now_s()))]))
-        source.on_fix(Fix(clock.monotonic_us(), Interval(clock.wall_us(), clock.wall_us()), 0))
+        source.on_time_bounds(TimeBounds(clock.monotonic_us(), Interval(clock.wall_us(), clock.wall_us()), 0))
         grant = Grant(origin.stream, 1, granted)
         if source not in self._own:
             grant = replace(
@@ -109,4 +111,7 @@ class Ledgers(Servers):
                 uncounted_from_us=uncounted_from_us(state, origin.node, origin.stream),
                 away_from_us=away_from_us(state, origin.stream),
             )
-        source.link.take_grant(grant, clock.monotonic_us())
+        source.link.take_grant(self._with_more(grant), clock.monotonic_us())
+
+    def _with_more(self, grant):
+        return grant

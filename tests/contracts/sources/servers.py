@@ -8,7 +8,7 @@ from random import Random
 from switchback.agent.series.source import Source
 from switchback.agent.series.sources import Sources
 from switchback.agent.stream import new_spool
-from switchback.clock import Fix, Interval
+from switchback.clock import Interval, TimeBounds
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.link import Link
 from switchback.node.spool.folder import MemoryFolder
@@ -156,6 +156,6 @@ class Servers:
         experiment = ExperimentGrant(
             "e", us(0), BLOCK_S * S, LEASE_S * S, us(now_s() + LEASE_S), False, (run,)
         )
-        source.on_fix(Fix(clock.monotonic_us(), Interval(clock.wall_us(), clock.wall_us()), 0))
+        source.on_time_bounds(TimeBounds(clock.monotonic_us(), Interval(clock.wall_us(), clock.wall_us()), 0))
         grant = Grant(source.spool.origin.stream, 1, (experiment,), uncounted_from_us=us(BEGINS_S))
         source.link.take_grant(grant, clock.monotonic_us())

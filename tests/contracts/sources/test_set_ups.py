@@ -24,9 +24,10 @@ from tests.contracts.sources.servers import now_s, until
 from tests.contracts.sources.story import BEGINS_S, BLOCK_S, EVERY_S, Process, Story
 from verification.simulation.loop import simulate
 
-MANUAL = (Path(__file__).parents[3] / "docs/existing-metrics.md").read_text()
+DOCS = Path(__file__).parents[3] / "docs"
+MANUAL = (DOCS / "existing-metrics.md").read_text()
 METRICS, COST = re.findall(r"```toml\n(.*?)```", MANUAL, re.DOTALL)
-(GUNICORN,) = re.findall(r"```python\n(.*?)```", MANUAL, re.DOTALL)
+(GUNICORN,) = re.findall(r"```python\n(.*?)```", (DOCS / "specification/sources.md").read_text(), re.DOTALL)
 STORY = Story((Process("any"),), BLOCKS)
 THROUGHOUT = BEGINS_S, STORY.until_s
 
@@ -207,16 +208,13 @@ def test_a_worker_s_crash_behind_a_shared_page_is_a_death_and_a_recycled_worker_
     assert_ships(found) if how == "recycled" else assert_withheld_for_deaths(found)
 
 
-UNSEEN_RENAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See names-that-kin-have.md.")
-
-
 @pytest.mark.parametrize(
     ("renamed", "has_own_agent"),
     [
         ("http_requests_total", False),
-        pytest.param("http_requests_total", True, marks=UNSEEN_RENAME),
-        pytest.param("process_resident", False, marks=UNSEEN_RENAME),
-        pytest.param("_", False, marks=UNSEEN_RENAME),
+        ("http_requests_total", True),
+        ("process_resident", False),
+        ("_", False),
     ],
     ids=["a counter", "beside an agent of its own", "a gauge", "every series"],
 )
@@ -229,3 +227,55 @@ def test_a_rename_on_one_of_three_processes_does_not_ship(judge, renamed, has_ow
     agents = [(host, THROUGHOUT, [host]) for host in pages] * has_own_agent
     found = judge(pages, agents, METRICS.replace('gauge = "sum"', 'gauge = "mean"'))
     assert found.verdict == "withheld", found.headline
+
+
+MEAN_MEMORY = METRICS.replace('gauge = "sum"', 'gauge = "mean"')
+OWN_COUNTER = f"""{MEAN_MEMORY}
+[metrics.retries]
+better = "lower"
+series = "retries_total"
+per = "http_requests_total"
+margin = 0.01
+"""
+
+
+def with_own_agents(judge, extra, metrics):
+    """Three processes. `extra` takes one's name and its page's samples, and gives those that it shows."""
+
+    def page(host, process):
+        return lambda: text(extra(host, series(process)) | start(process))
+
+    pages = {host: page(host, app(-900 - 10 * at)) for at, host in enumerate("abc")}
+    return judge(pages, [(host, THROUGHOUT, [host]) for host in pages], metrics)
+
+
+@pytest.mark.parametrize("renamed", ["retries_total", "process_resident", "_"])
+def test_a_later_rename_on_one_process_with_its_own_agent_does_not_ship(judge, renamed):
+    def shown(host, samples):
+        samples["retries_total"] = int(now_s() + 1000)
+        is_new = host == "c" and now_s() > 3.5 * BLOCK_S
+        return {"new_" * (is_new and renamed in name) + name: value for name, value in samples.items()}
+
+    found = with_own_agents(judge, shown, OWN_COUNTER)
+    assert found.verdict == "withheld", found.headline
+    assert "as after a deploy that renames" in " ".join(found.reasons)
+
+
+SOUND_LACKS = {
+    "all have it": lambda host: {"retries_total": int(now_s() + 1000)},
+    "only the leader retries": lambda host: {"retries_total": int(now_s() + 1000)} if host == "a" else {},
+    "one never retries": lambda host: {"retries_total": int(now_s() + 1000)} if host != "c" else {},
+    "two retried once": lambda host: {"retries_total": 1} if host != "c" or now_s() < 2 * BLOCK_S else {},
+}
+
+
+@pytest.mark.parametrize("extra", SOUND_LACKS.values(), ids=SOUND_LACKS)
+def test_a_name_that_only_some_processes_use_ships_across_agents(judge, extra):
+    assert_ships(with_own_agents(judge, lambda host, samples: samples | extra(host), OWN_COUNTER))
+
+
+def test_an_exporter_beside_apps_is_not_held_to_their_names(judge):
+    def shown(host, samples):
+        return {"redis_commands_total": int(now_s() + 1000)} if host == "c" else samples
+
+    assert_ships(with_own_agents(judge, shown, MEAN_MEMORY))

@@ -190,8 +190,8 @@ def test_what_is_read_twice_counts_once_or_is_named(read):
 def test_a_source_that_does_not_say_who_it_is_is_refused(read, kind):
     """A store's `up` says so for it, and so does an SDK's own connection."""
     seen = read(story := Story((Process("p", says_who=False),)))["a"]
-    if fix := {"scraped": "Export process_start_time_seconds", "collector": "its own id"}.get(kind):
-        assert any(fix in each for each in seen.problems)
+    if remedy := {"scraped": "Export process_start_time_seconds", "collector": "its own id"}.get(kind):
+        assert any(remedy in each for each in seen.problems)
         for metric in "error", "queue":
             assert not seen.values(metric, 1) and covers(seen.named(metric, 1), 360, 600)
     else:

@@ -11,6 +11,7 @@ from tests.waiting import until
 
 VALUES = {CONTROL: 1000, TREATMENT: 2000}
 NEITHER = 9000
+EVERY_S = 0.04
 
 
 @contextmanager
@@ -18,7 +19,9 @@ def measuring(fleet):
     done, chance = threading.Event(), random.Random(1)
 
     def serve():
-        while not done.wait(0.03):
+        """At a fixed rate, or the time that `served` takes would move each arm's traffic by chance."""
+        due_s = time.time()
+        while not done.wait((due_s := due_s + EVERY_S) - time.time()):
             request = node.begin()
             request.arm("e")
             arms = fleet.served()

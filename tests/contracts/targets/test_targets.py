@@ -29,9 +29,12 @@ def test_every_kind_has_a_driver():
 
 @pytest.mark.wall_clock
 def test_a_healthy_fleet_ships_on_rows_that_are_true(fleet, rig):
-    """Blocks are short, so each event comes in a washout. In a real run it would be as small a share."""
+    """Blocks are short, so each event comes in a washout. In a real run it would be as small a share.
+
+    A deploy ends about 4 s into its block, and on a busy machine after 6 s.
+    """
     with measuring(fleet):
-        run = Run(rig, fleet, block_s=8, washout_s=6, blocks=16)
+        run = Run(rig, fleet, block_s=13, washout_s=10, blocks=16)
         for event, arm in (fleet.deploy, TREATMENT), (fleet.reboot, CONTROL), (fleet.scale_in, TREATMENT):
             run.await_block(arm)
             time.sleep(0.5)

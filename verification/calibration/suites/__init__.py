@@ -8,6 +8,7 @@ from verification.calibration.suites import (
     halting,
     labels,
     launch,
+    launch_guards,
     looks,
     loss,
     mishaps,
@@ -17,6 +18,7 @@ from verification.calibration.suites import (
     peer,
     pool,
     power,
+    quiet,
     rare_loss,
     recorded,
     regions,
@@ -30,6 +32,7 @@ from verification.calibration.suites import (
 
 SUITES = (
     launch,
+    launch_guards,
     candidates,
     statistics,
     stalls,
@@ -48,6 +51,7 @@ SUITES = (
     unseen,
     pool,
     pauses,
+    quiet,
     set_aside,
     labels,
     recorded,

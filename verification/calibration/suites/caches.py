@@ -41,12 +41,12 @@ def _replay(source: Library, mapper: Mapper) -> None:
 def _trial(
     source: Library, name: str, clusters: int, lengths: Lengths, noise: float, random: np.random.Generator
 ) -> Answer:
-    histories = library.histories(source, name, lengths)
+    records = library.records(source, name, lengths)
     experiment = layout.experiment(clusters, lengths, source.days, new_seed(random), coin=COIN)
-    rows = library.draw_rows(histories.experiment, experiment, random)
+    rows = library.draw_rows(records.experiment, experiment, random)
     world = World.draw(experiment, random)
-    hit_rates = (histories.hit_rates[rows] - noise * HIT_NOISE * world.strain()).clip(0, 1)
-    run = world.observe(histories.arms[rows], {"hit": hit_rates}, {("hit", "mean"): histories.truth})
+    hit_rates = (records.hit_rates[rows] - noise * HIT_NOISE * world.strain()).clip(0, 1)
+    run = world.observe(records.arms[rows], {"hit": hit_rates}, {("hit", "mean"): records.truth})
     return Answer.of(estimator.at_end(run), run)
 
 
@@ -58,21 +58,21 @@ def _score(
         figures.append(Figure("verdict: better", share(run.verdict == "better" for run in runs), least=0.90))
     if noise != 1:
         return figures
-    histories = library.histories(source, name, lengths)
-    short, held = plain_effects(histories)
+    records = library.records(source, name, lengths)
+    short, held = plain_effects(records)
     return [
         *figures,
-        Figure("truth", 100 * histories.truth, "points"),
-        Figure("bias of the short blocks", short / histories.truth - 1),
-        Figure("bias of the long holds", held / histories.truth - 1),
+        Figure("truth", 100 * records.truth, "points"),
+        Figure("bias of the short blocks", short / records.truth - 1),
+        Figure("bias of the long holds", held / records.truth - 1),
     ]
 
 
-def plain_effects(histories: library.Histories) -> tuple[float, float]:
+def plain_effects(records: library.Histories) -> tuple[float, float]:
     """Treated minus control before any noise is added: in short pairs, and in the second half of holds."""
-    signs, rates = 2 * histories.arms - 1, histories.hit_rates[..., KEPT].mean(axis=2)
+    signs, rates = 2 * records.arms - 1, records.hit_rates[..., KEPT].mean(axis=2)
     short = (signs[:, 0::2] != signs[:, 1::2]).repeat(2, axis=1)
-    hold = max(histories.experiment.design.hold_blocks, 1)
+    hold = max(records.experiment.design.hold_blocks, 1)
     settled = ~short & (np.arange(signs.shape[1]) % hold >= hold // 2)
     return 2 * float((signs * rates)[short].mean()), 2 * float((signs * rates)[settled].mean())
 

@@ -11,7 +11,9 @@ from msgspec.structs import replace
 from switchback.clock import SECOND_US
 from switchback.ledger.fold import infinities_of, presence_of
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.schedule.versions import History
+from switchback.schedule.launch import Launch
+from switchback.schedule.launching import reaches_of
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.watch.rules.before import Before
 from switchback.server.watch.rules.recent import RecentBlocks
 from switchback.server.watch.rules.suspending import Suspender
@@ -87,6 +89,9 @@ class Fleet:
     """Another server takes over the watch whenever harm has lasted 20 s."""
     stores_levels: bool = True
     """Or else it has only the seals."""
+    launched: bool = False
+    """The run is a launch, with a day for each stage."""
+    quiet: str = ""
 
 
 class Outcome(NamedTuple):
@@ -102,7 +107,22 @@ class Outcome(NamedTuple):
 
 
 def experiment_for(fleet: Fleet, random: np.random.Generator) -> Experiment:
-    plan = layout.experiment(fleet.clusters, fleet.lengths, fleet.days, new_seed(random), ("latency_ms",))
+    plan = layout.experiment(
+        fleet.clusters, fleet.lengths, fleet.days, new_seed(random), ("latency_ms",), quiet=fleet.quiet
+    )
+    if fleet.launched:
+        day = DAY_S * SECOND_US // plan.block_us
+        launch = Launch(
+            headline="",
+            judged_blocks=0,
+            tested_blocks=0,
+            first_block=0,
+            stages=tuple(each.from_block(1 + day * at) for at, each in enumerate(reaches_of(plan))),
+            stage_blocks=day,
+            guard_blocks=7 * day,
+            created_us=0,
+        )
+        plan = replace(plan, launch=launch, hold_us=0)
     return replace(plan, metrics={**plan.metrics, "error": Metric("lower", halt_above=fleet.limit)})
 
 
@@ -139,8 +159,8 @@ class _Wear:
 
 def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) -> Outcome:
     plan = experiment_for(fleet, random)
-    history = replace(History.begin(plan), horizon=plan.blocks)
-    version, arms, count = history.versions[0], layout.scheduled_arms(plan), fleet.clusters
+    record = replace(ExperimentRecord.begin(plan), horizon=plan.blocks)
+    version, arms, count = record.versions[0], layout.scheduled_arms(plan), fleet.clusters
     suspender, recent = Suspender(version, 0), RecentBlocks(version)
     shares, names = np.array(list(plan.weights.values())), list(plan.weights)
     block_s, washout_s = (MINUTE_S * minutes for minutes in fleet.lengths)
@@ -150,13 +170,13 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
     wander, swell = np.zeros((2, count)), np.zeros(count)
     treated, flipped_s = np.zeros(count, bool), np.full(count, -math.inf)
     shown = calm = np.array([np.zeros(count), np.ones(count), np.ones(count)])
-    now_s = changed_s = harm_s = spell_s = first_s = suspended_s = 0.0
+    now_s = changed_s = harm_s = episode_s = first_s = suspended_s = 0.0
     block = edge = -1
     coming, present = sorted(incidents, key=lambda each: -each.from_s), list[Incident]()
 
     def outcome(halted: bool) -> Outcome:
-        suspect = history.suspicion() is not None
-        return Outcome(halted, harm_s / MINUTE_S, first_s or spell_s, suspended_s / now_s, suspect)
+        suspect = record.suspicion() is not None
+        return Outcome(halted, harm_s / MINUTE_S, first_s or episode_s, suspended_s / now_s, suspect)
 
     def measure(at_s: float, step_s: float) -> dict[str, tuple[np.ndarray, np.ndarray]]:
         kept = math.exp(-step_s / (10 * MINUTE_S))
@@ -184,7 +204,7 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
                 return outcome(True)
             wander = 0.5 * wander + random.normal(0, fleet.noise * math.sqrt(0.75), wander.shape)
             recent.window(block)[0][:] = arms[:, block]
-        in_force = [each for each in history.suspensions if each.until_us is None]
+        in_force = [each for each in record.suspensions if each.until_us is None]
         off = np.array([any(each.covers(name) for each in in_force) for name in names]) if in_force else False
         flipped_s[treated != (treated := (arms[:, block] == 1) & np.logical_not(off))] = now_s
         if edge != (edge := bisect_right(edges_s, now_s)):
@@ -232,16 +252,16 @@ def run(fleet: Fleet, incidents: list[Incident], random: np.random.Generator) ->
             wear.advance(step_s)
         suspended_s += step_s * float((shares * off).sum())
         harm_s += step_s * felt.any()
-        first_s, spell_s = (first_s, spell_s + step_s) if felt.any() else (first_s or spell_s, 0)
+        first_s, episode_s = (first_s, episode_s + step_s) if felt.any() else (first_s or episode_s, 0)
         now_us = min(int(now_s * SECOND_US), plan.end_us - 1)
-        if fleet.takeover and spell_s - step_s < 20 <= spell_s:
+        if fleet.takeover and episode_s - step_s < 20 <= episode_s:
             levels, suspender = suspender.monitor.levels(), Suspender(version, now_us)
             suspender.monitor.recall(recent.typical())
             if fleet.stores_levels:
                 suspender.monitor.restore(levels, is_fresh=True)
             continue
-        suspensions, trip = suspender.look(history, reading.transpose(1, 2, 0), now_us)
-        history = replace(history, suspensions=suspensions)
+        suspensions, trip = suspender.look(record, reading.transpose(1, 2, 0), now_us)
+        record = replace(record, suspensions=suspensions)
         if trip:
             return outcome(True)
     return outcome(False)

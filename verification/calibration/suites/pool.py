@@ -72,14 +72,14 @@ def _histories(
     return Histories(experiment, cycle, arms, by_slice(loads), latencies(arms), *always)
 
 
-def _trial(histories: Histories, random: np.random.Generator) -> tuple[Answer, float]:
-    experiment = msgspec.structs.replace(histories.experiment, seed=new_seed(random))
-    rows = library.draw_rows(histories.experiment, experiment, random)
-    world = World.under(experiment, histories.cycle[rows], histories.load[rows], random)
+def _trial(records: Histories, random: np.random.Generator) -> tuple[Answer, float]:
+    experiment = msgspec.structs.replace(records.experiment, seed=new_seed(random))
+    rows = library.draw_rows(records.experiment, experiment, random)
+    world = World.under(experiment, records.cycle[rows], records.load[rows], random)
     stretch = np.exp(LATENCY_NOISE * world.strain())
-    truth = world.average(stretch * (histories.always_on_ms[rows] - histories.always_off_ms[rows]))
-    served = {"latency_ms": stretch * histories.scheduled_ms[rows]}
-    run = world.observe(histories.arms[rows], served, {("latency_ms", "mean"): truth})
+    truth = world.average(stretch * (records.always_on_ms[rows] - records.always_off_ms[rows]))
+    served = {"latency_ms": stretch * records.scheduled_ms[rows]}
+    run = world.observe(records.arms[rows], served, {("latency_ms", "mean"): truth})
     results = estimator.at_end(run)
     return Answer.of(results, run), results.metrics[0].short_blocks.effect or np.nan
 

@@ -43,11 +43,11 @@ def _trial(
     random: np.random.Generator,
 ) -> _Outcome:
     experiment = layout.experiment(clusters, lengths, HISTORY_DAYS, 0, **options)
-    history = _run(layout.experiment(clusters, (ROW_MINUTES, 1), HISTORY_DAYS, seed=0), 0, wild, random)
-    counts, sums = history.counts.sum(axis=2), history.sums["hit"].sum(axis=2)
+    record = _run(layout.experiment(clusters, (ROW_MINUTES, 1), HISTORY_DAYS, seed=0), 0, wild, random)
+    counts, sums = record.counts.sum(axis=2), record.sums["hit"].sum(axis=2)
     pairs, promised = estimator.planned_pairs(counts, sums, ROW_MINUTES * MINUTE_US, effect, experiment)
     planned = (
-        msgspec.structs.replace(experiment, blocks=2 * pairs, seed=new_seed(random))
+        msgspec.structs.replace(experiment, blocks=2 * pairs, seed=new_seed(random)).newly_laid_out()
         for _ in range(RUNS_A_PLAN)
     )
     got = mean(estimator.at_end(_run(each, effect, wild, random)).verdict == "better" for each in planned)

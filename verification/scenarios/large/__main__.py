@@ -11,8 +11,8 @@ import msgspec
 from switchback.cli.output import json_option, print_json, print_table, say
 from switchback.clock import SECOND_US
 from switchback.errors import SwitchbackError
+from switchback.fleet.recorder import wall_us
 from switchback.fleet.spec import expand_addresses, split_address
-from switchback.fleet.witness import wall_us
 from switchback.schedule.durations import format_instant, parse_duration_us
 from verification.scenarios.findings import show
 from verification.scenarios.large import alone, machine, observer, sampler, split

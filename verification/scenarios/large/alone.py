@@ -12,7 +12,7 @@ from pathlib import Path
 from switchback.clock import SECOND_US
 from switchback.config import CONFIG_VARIABLE
 from switchback.errors import InputError, SwitchbackError
-from switchback.fleet.witness import wall_us
+from switchback.fleet.recorder import wall_us
 from verification.harness import network, sandbox
 from verification.harness.network import FAR, NODES, SERVERS
 from verification.scenarios.findings import BUSIEST

@@ -14,16 +14,16 @@ import psutil
 from msgspec.structs import replace
 
 from switchback.cli.fleet import on_interrupt, read_histories
-from switchback.clock import SECOND_US, Fix, SystemClock
+from switchback.clock import SECOND_US, SystemClock, TimeBounds
 from switchback.config import ClientConfig, load_config
 from switchback.errors import InputError, SwitchbackError, UnavailableError
 from switchback.fleet import layout, replay
 from switchback.fleet.cache import parse_policy
+from switchback.fleet.recorder import Diary
 from switchback.fleet.report import rows
 from switchback.fleet.spec import FleetSpec, split_address
 from switchback.fleet.supervisor import Fleet
-from switchback.fleet.witness import Diary
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.stamp import Status
 from verification.scenarios.large import records, reference
 from verification.scenarios.large.plan import CONTROL, LOAD_TO, TREATMENT, Plan
@@ -58,18 +58,18 @@ def _serve(plan: Plan, spec: FleetSpec, config: ClientConfig) -> Machine:
     samplers = [(split_address(server)[0], port) for server in config.ingest]
     with contextlib.ExitStack() as stack:
         clock = stack.enter_context(reference.Probe([(host, port)], ASK_TIME_EVERY_S))
-        history = _await_observer(plan, clock, config)
+        record = _await_observer(plan, clock, config)
         now_us = _CLOCK.monotonic_us()
         offset_us = reference.dated(clock.fixes, now_us).middle_us - now_us
         spec = replace(spec, true_offset_us=offset_us)
-        answers: list[Fix] = []
+        answers: list[TimeBounds] = []
         if spec.index < spec.busiest_machines:
             answers = stack.enter_context(reference.Probe(samplers, ASK_SERVERS_EVERY_S)).fixes
-        histories, gauges = [history], _Gauges(plan, spec)
-        fleet = Fleet(spec, config, lambda: histories)
+        experiment_records, gauges = [record], _Gauges(plan, spec)
+        fleet = Fleet(spec, config, lambda: experiment_records)
         with on_interrupt(fleet.stop), fleet:
             report = fleet.run(gauges.read)
-    heard_us = [fix.monotonic_us + offset_us for fix in answers]
+    heard_us = [time_bounds.monotonic_us + offset_us for time_bounds in answers]
     return Machine(
         report=replace(report, accounts=[]),
         rows=rows(fleet.tally),
@@ -83,16 +83,16 @@ def _serve(plan: Plan, spec: FleetSpec, config: ClientConfig) -> Machine:
     )
 
 
-def _await_observer(plan: Plan, clock: reference.Probe, config: ClientConfig) -> History:
+def _await_observer(plan: Plan, clock: reference.Probe, config: ClientConfig) -> ExperimentRecord:
     """The schedule is read once, because a thousand machines that polled it would load the servers."""
     while _CLOCK.wall_us() < plan.at_us(plan.blocks):
         if len(clock.fixes) < FIRST_FIXES:
             time.sleep(ASK_TIME_EVERY_S / 10)
             continue
         with contextlib.suppress(UnavailableError):
-            for history in read_histories(config):
-                if history.name == plan.name:
-                    return history
+            for record in read_histories(config):
+                if record.name == plan.name:
+                    return record
         time.sleep(RETRY_S)
     silent = "the servers did not show it" if clock.fixes else f"no observer answered at {plan.observer}"
     raise UnavailableError(f"The time for {plan.name} is over, and {silent}. Make a new plan.")
@@ -113,7 +113,7 @@ class _Gauges:
             self.cpu_percents.append(round(psutil.cpu_percent()))
 
 
-def _flips(plan: Plan, diary: Diary, fixes: Sequence[Fix], offset_us: int) -> Iterator[Flip]:
+def _flips(plan: Plan, diary: Diary, fixes: Sequence[TimeBounds], offset_us: int) -> Iterator[Flip]:
     """A diary's times rest on the first few round trips. Each is dated again by those nearest to it."""
     for before, change in pairwise(diary.with_status(Status.CONFIRMED)):
         old, new = before.stamps[0], change.stamps[0]

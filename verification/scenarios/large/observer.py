@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from switchback.analysis.report import Results
 from switchback.cli.client import Client
+from switchback.fleet.recorder import wall_us
 from switchback.fleet.spec import split_address
-from switchback.fleet.witness import wall_us
 from verification.scenarios import judge, outside
 from verification.scenarios.large import records, reference
 from verification.scenarios.large.plan import Plan

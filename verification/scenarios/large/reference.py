@@ -14,7 +14,7 @@ import threading
 import time
 from collections.abc import Sequence
 
-from switchback.clock import Fix, Interval, SystemClock, observe
+from switchback.clock import Interval, SystemClock, TimeBounds, observe
 
 NEAREST = 8
 """The round trips on each side of an instant that are used to date it."""
@@ -44,7 +44,7 @@ class Probe:
     """Asks some clocks in turn, in the background, for as long as it is entered."""
 
     def __init__(self, addresses: Sequence[tuple[str, int]], every_s: float) -> None:
-        self.fixes: list[Fix] = []
+        self.fixes: list[TimeBounds] = []
         """One for each answer, in order."""
         found = [socket.getaddrinfo(*address, type=socket.SOCK_DGRAM)[0] for address in addresses]
         self._places = [place for *_, place in found]
@@ -76,9 +76,11 @@ class Probe:
                     self.fixes.append(observe(None, sent_us, Interval(at_us, at_us), _CLOCK.monotonic_us()))
 
 
-def dated(fixes: Sequence[Fix], monotonic_us: int) -> Interval:
+def dated(fixes: Sequence[TimeBounds], monotonic_us: int) -> Interval:
     """Bounds on the reference clock's time at that instant. `fixes` must not be empty."""
-    middle = bisect.bisect(fixes, monotonic_us, key=lambda fix: fix.monotonic_us)
-    near = [fix.at(monotonic_us) for fix in fixes[max(0, middle - NEAREST) : middle + NEAREST]]
+    middle = bisect.bisect(fixes, monotonic_us, key=lambda time_bounds: time_bounds.monotonic_us)
+    near = [
+        time_bounds.at(monotonic_us) for time_bounds in fixes[max(0, middle - NEAREST) : middle + NEAREST]
+    ]
     # Clocks that broke the bound on drift leave the two crossed, and that gap is then the error.
     return Interval(*sorted((max(each.low_us for each in near), min(each.high_us for each in near))))

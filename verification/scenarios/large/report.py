@@ -90,7 +90,7 @@ def _excluded_percent(rows: Sequence[Row]) -> float:
 
 def _promises(plan: Plan, run: Gathered, observed: Observed) -> Iterator[Finding]:
     evidence = observed.evidence
-    record = outside.inside(evidence.history, [row for each in run.machines.values() for row in each.rows])
+    record = outside.inside(evidence.record, [row for each in run.machines.values() for row in each.rows])
     sealed = max(1, sum(map(total, evidence.seals)))
     reasons = sum((Counter(seal.excluded) for seal in evidence.seals), Counter[str]())
     kept = [row for row in record if row.kept]

@@ -9,8 +9,8 @@ import psutil
 
 from switchback.deploy import processes
 from switchback.deploy.bundle import Bundle
+from switchback.fleet.recorder import wall_us
 from switchback.fleet.spec import split_address
-from switchback.fleet.witness import wall_us
 from verification.scenarios.large import records, reference
 from verification.scenarios.large.plan import Plan
 

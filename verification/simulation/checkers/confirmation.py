@@ -16,8 +16,8 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
     leases_end_us = {
         name: evidence.fleet_time(halts[0]).high_us
         + max(v.experiment.lease_us for v in values[-1][1].versions)
-        for name, values in stored.histories.items()
-        if (halts := [at_us for at_us, history in values if history.halted_us is not None])
+        for name, values in stored.records.items()
+        if (halts := [at_us for at_us, record in values if record.halted_us is not None])
     }
     for n, served in enumerate(evidence.requests):
         who = f"request {n} of {served.client.name} at {seconds(served.began_us)}"

@@ -9,7 +9,7 @@ from switchback.clock import SECOND_US
 from switchback.ledger.records import Open, Totalled
 from switchback.ledger.seal import Seal
 from switchback.schedule.plan import KEPT, SLICES, BlockPlan
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.rounding import TICK_US
 from switchback.wire.stamp import Status
 from verification.simulation.evidence import Client, Evidence
@@ -70,9 +70,9 @@ def _doubts(evidence: Evidence, stored: Stored, log: Log) -> Iterator[str]:
                 yield f"measurement {row.n} of {client.name} is excluded for its clock, which was right"
 
 
-def _is_vague(row: Row, client: Client, error_us: int, history: History) -> bool:
+def _is_vague(row: Row, client: Client, error_us: int, record: ExperimentRecord) -> bool:
     """Whether slow round trips left its node unable to tell that it finished inside a kept window."""
-    for each in (version.experiment for version in history.versions):
+    for each in (version.experiment for version in record.versions):
         into_us, until_us = (row.time_us - each.start_us) % each.block_us, each.block_us - each.guard_us
         left_us = until_us - 1 - into_us  # A stored time may have been floored to its tick.
         near = min(into_us - each.washout_us, left_us, max(0, left_us - TICK_US + 1))

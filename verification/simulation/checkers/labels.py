@@ -49,7 +49,12 @@ def _values(evidence: Evidence, stored: Stored, log: Log) -> Iterator[str]:
         return (version.experiment.metrics["value"].precision_percent or 0) / 100
 
     coarsest = max(
-        (precision(each) for history in stored.final.values() for each in history.versions), default=0
+        (
+            precision(each)
+            for experiment_record in stored.final.values()
+            for each in experiment_record.versions
+        ),
+        default=0,
     )
     plans = [record.plan for record, _, _ in log.records if isinstance(record, Open)]
     for row in log.rows:

@@ -28,7 +28,7 @@ def _on_roster_throughout(log: Log, stream: str, from_us: int, to_us: int) -> bo
     """An owner's view may run one commit ahead, so a stream may be absent just before its end is logged."""
     joined_us = None
     for record, at_us, committed_us in log.records:
-        if isinstance(record, Join) and record.stream == stream and not record.courier:
+        if isinstance(record, Join) and record.stream == stream and not record.is_forwarder:
             joined_us = committed_us if joined_us is None else joined_us
         elif isinstance(record, Leave | Mark) and record.stream == stream and getattr(record, "gone", True):
             if min(at_us, committed_us) > to_us + _STEP_US:

@@ -15,10 +15,10 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
         if all(each.id != id for each in stored.final[name].pauses):
             yield f"the pause {id} of {name} was answered, and is not stored"
     confirmed_us = {(name, id): at_us for at_us, name, id in evidence.confirmed_pauses}
-    for name, values in stored.histories.items():
+    for name, values in stored.records.items():
         lease_us = max(each.experiment.lease_us for each in stored.final[name].versions)
         for pause in stored.final[name].pauses:
-            states = [(us, one) for us, history in values for one in history.pauses if one.id == pause.id]
+            states = [(us, one) for us, record in values for one in record.pauses if one.id == pause.id]
             ended_us = next((at_us for at_us, one in states if one.until_us), math.inf)
             if any(at_us > ended_us and not one.until_us for at_us, one in states):
                 yield f"the pause {pause.id} of {name} came back after its end"

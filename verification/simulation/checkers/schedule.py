@@ -47,7 +47,7 @@ def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
 
 
 def _histories(evidence: Evidence, stored: Stored) -> Iterator[str]:
-    for name, values in stored.histories.items():
+    for name, values in stored.records.items():
         for (_, old), (_, new) in pairwise(values):
             if new.versions[: len(old.versions)] != old.versions or new.horizon < old.horizon:
                 yield f"the history of {name} was rewritten"
@@ -57,8 +57,8 @@ def _histories(evidence: Evidence, stored: Stored) -> Iterator[str]:
         if stored.final[name].halted_us is None:
             yield f"the halt of {name} was answered, and is not stored"
     for request, experiment, asked_us, change, refused in evidence.asked:
-        history = stored.final.get(experiment.name)
-        made = [version for version in (history.versions if history else ()) if version.request == request]
+        record = stored.final.get(experiment.name)
+        made = [version for version in (record.versions if record else ()) if version.request == request]
         if len(made) > (not refused):
             yield f"{request} made {len(made)} versions, and was {'refused' if refused else 'sent once'}"
         if change and change.changed:

@@ -102,7 +102,7 @@ def _complete(
     for position, (record, at_us, _) in enumerate(log.records):
         if not isinstance(record, Join | Mark) or position > log.closed_at(seal, record.stream):
             continue
-        if isinstance(record, Join) and not record.courier:
+        if isinstance(record, Join) and not record.is_forwarder:
             until_us[record.stream] = math.inf
         elif isinstance(record, Mark) and record.gone:
             until_us[record.stream] = at_us
@@ -139,7 +139,7 @@ def _gone_are_counted(log: Log, seal: Seal) -> Iterator[str]:
     gone = set[str]()
     for position, (record, at_us, _) in enumerate(log.records):
         if isinstance(record, Join | Mark) and position < log.closed_at(seal, record.stream):
-            if isinstance(record, Join) and not record.courier:
+            if isinstance(record, Join) and not record.is_forwarder:
                 gone.discard(record.stream)
             elif isinstance(record, Mark) and record.gone and at_us <= seal.plan.start_us:
                 gone.add(record.stream)
@@ -197,7 +197,7 @@ def _silence_us(evidence: Evidence, log: Log, stream: str, until: int) -> int:
     """The longest that any server could have thought it silent, by that position in the log."""
     heard = [position for position, batch, _ in log.batches if batch.stream == stream]
     heard += [at for at, (r, _, _) in enumerate(log.records) if isinstance(r, Join) and r.stream == stream]
-    heard = [at for at in heard if at < until and not getattr(log.records[at].record, "courier", False)]
+    heard = [at for at in heard if at < until and not getattr(log.records[at].record, "is_forwarder", False)]
     heard.sort()
     # Only a replayed connection can have said Hello again, or those alone have used up its three tries.
     echoes = evidence.clients[stream].abandoned or evidence.clients[stream].replays >= 3

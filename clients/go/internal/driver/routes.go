@@ -23,6 +23,8 @@ func answer(w http.ResponseWriter, r *http.Request) {
 	visit.Set(switchback.Metric("n", float64(n)), switchback.Flag("treated", visit.Arm("eviction") != switchback.Control))
 	w.Header().Set("Content-Length", "5")
 	switch route {
+	case "baggage":
+		w.Header().Set("Baggage", visit.Baggage())
 	case "raise":
 		panic(http.ErrAbortHandler)
 	case "drop":

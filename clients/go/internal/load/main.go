@@ -24,6 +24,7 @@ var (
 	goroutines = flag.Int("goroutines", 1, "that serve at once")
 	burst      = flag.Int("burst", 1, "requests that each serves in a row")
 	routes     = flag.Int("routes", 0, "values of a label")
+	middleware = flag.Bool("middleware", false, "serve HTTP requests through it")
 )
 
 func cpuNs() int64 {
@@ -68,6 +69,17 @@ func serve(node *switchback.Node, inputs []input, count int) (treated int64) {
 	return treated
 }
 
+// floorNs times what no request can do without: two readings of the clock, and two swaps of its slot's state.
+func floorNs() float64 {
+	const count = 1_000_000
+	var state atomic.Int64
+	start, startNs := time.Now(), cpuNs()
+	for range 2 * count {
+		state.CompareAndSwap(state.Load(), int64(time.Since(start)))
+	}
+	return float64(cpuNs()-startNs) / count
+}
+
 func steady(node *switchback.Node, result map[string]any) {
 	inputs, each := newInputs(), float64(*goroutines**burst)
 	rounds := max(1, int(*seconds**rate/each))
@@ -80,9 +92,13 @@ func steady(node *switchback.Node, result map[string]any) {
 		group.Add(1)
 		go func() {
 			defer group.Done()
+			work := func(inputs []input, count int) int64 { return serve(node, inputs, count) }
+			if *middleware {
+				work = throughMiddleware(node)
+			}
 			for round := range rounds {
 				time.Sleep(time.Until(start.Add(time.Duration(float64(round) * each / *rate * 1e9))))
-				treated.Add(serve(node, inputs, *burst))
+				treated.Add(work(inputs, *burst))
 			}
 		}()
 	}
@@ -91,12 +107,14 @@ func steady(node *switchback.Node, result map[string]any) {
 	result["cpu_ns"] = float64(cpuNs()-startNs) / requests
 	runtime.ReadMemStats(&after)
 	result["allocations"] = float64(after.Mallocs-before.Mallocs) / requests
-	result["treated"] = treated.Load()
+	result["treated"], result["floor_ns"] = treated.Load(), floorNs()
 }
 
 func main() {
 	warm := flag.Bool("warm", false, "run twice, and report the second")
+	heap := flag.Int("heap", 0, "MiB that stay in use, which make collections as rare as in a service")
 	flag.Parse()
+	defer runtime.KeepAlive(make([]byte, *heap<<20))
 	start := time.Now()
 	node, err := switchback.Connect("web-01", nil)
 	if err != nil {

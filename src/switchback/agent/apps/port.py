@@ -154,14 +154,14 @@ class Port:
                 client = msgspec.json.decode(asked.context["client"], type=str)
                 self._shipper.clients.note_alive(client, now_us)
                 watched = client_number(client) if self._shipper.clients.watches(client) else 0
-        if not (self._follow_key() and grant_state.fix):
+        if not (self._follow_key() and grant_state.time_bounds):
             return failure(503, _NOT_READY, key=key)
         if self._moment.grant_state is not grant_state or now_us >= self._moment.until_us:
             self._moment = _Moment(grant_state, now_us)
         moment = self._moment
         so_far = self._note_asked(client, moment.experiments_of(key))
         self._evaluated |= so_far
-        issued_us = grant_state.fix.at(now_us).middle_us
+        issued_us = grant_state.time_bounds.at(now_us).middle_us
         nameless_at = 0 if client else self._number
         signed = self._signer.sign(SignedStamps(moment.stamps, issued_us, so_far, watched, nameless_at))
         if key is None:

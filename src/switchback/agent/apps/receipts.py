@@ -15,11 +15,12 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from switchback import formats
 from switchback.errors import InputError
 from switchback.node.spool.records import read_cuts
 from switchback.timing import CALLS_KEPT_US
 
-_FORMAT = 2
+_FORMAT = formats.RECORD_CALL_RECEIPTS
 _SCHEMA = f"""
     BEGIN;
     CREATE TABLE IF NOT EXISTS receipts (id TEXT PRIMARY KEY, digest BLOB, at_us INTEGER) WITHOUT ROWID;

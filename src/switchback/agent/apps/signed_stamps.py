@@ -18,9 +18,10 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import astuple
 
+from switchback import formats
 from switchback.wire.stamp import Arm, Stamp, Status
 
-_FORMAT = b"\1"
+_FORMAT = formats.SIGNED_STAMP
 _TAG_BYTES = 12
 _TIME_BYTES = 7
 
@@ -37,8 +38,6 @@ class SignedStamps(NamedTuple):
 
 
 class _Carried(Stamp, frozen=True):
-    """An agent of 0.6.0 reads this as a plain stamp."""
-
     is_asked: bool = False
     watched: int = 0
     candidate: tuple[Arm, Status] | None = None

@@ -39,6 +39,7 @@ from switchback.wire.series import (
     SourceProblem,
     SourceState,
     Uncertain,
+    added_up,
 )
 
 ALL_GONE = "All its series have vanished from Prometheus"
@@ -157,6 +158,7 @@ class ClusterMeter:
             tuple(sorted(problems, key=attrgetter("kind", "metric", "text"))),
             units=tuple(sorted({pair for each in meters for pair in each.units})),
             lacks=tuple(sorted((metric, reduce(and_, bits)) for metric, bits in lacks.items())),
+            names=added_up(use for each in meters for use in each.names),
         )
 
     def _with_no_series(self) -> set[SourceProblem]:

@@ -79,9 +79,9 @@ class Store:
             if status == 422:
                 raise QueryRefusedError(problem)
         except (msgspec.MsgspecError, UnicodeDecodeError):
-            fix = "Give the URL that comes before /api/v1."
-            fix = f"Set ${TOKEN}, or ${HEADERS}." if status in (401, 403) else fix * (status < 429)
-            problem = f"That is not an answer of Prometheus's API (status {status}). {fix}".strip()
+            remedy = "Give the URL that comes before /api/v1."
+            remedy = f"Set ${TOKEN}, or ${HEADERS}." if status in (401, 403) else remedy * (status < 429)
+            problem = f"That is not an answer of Prometheus's API (status {status}). {remedy}".strip()
         raise UnavailableError(problem) if status >= 429 else InputError(problem)
 
     async def _get(self, path: str, fields: dict[str, str]) -> tuple[int, bytearray, int | None]:

@@ -17,7 +17,7 @@ import msgspec
 
 from switchback.agent.series.counters import BASELINE
 from switchback.agent.series.deltas import FORGOTTEN, Deltas, starts_of
-from switchback.agent.series.intervals import DOWN, LATE, STALE, Doubt, Increase
+from switchback.agent.series.intervals import DOWN, LATE, STALE, Increase, UncertainSpan
 from switchback.agent.series.lives import Lives
 from switchback.agent.series.peers import INHERITED, Peers
 from switchback.agent.series.points import (
@@ -103,13 +103,13 @@ class Increases:
         """The last rounds in which an earlier process answered again."""
         self._servers, self.down = Servers(), Down()
         """The second has those that the latest page shows to be dead."""
-        self._resets: list[Doubt] = []
+        self._resets: list[UncertainSpan] = []
         self._checked_in, self._checked_us = -MEMORY, 0
         """When several readings at once last agreed on counts that were not all zero."""
         self._round, self._longest_us = 1, 0
         self._reading: Reading | None = None
         self._increases: list[Increase] = []
-        self._doubts: list[Doubt] = []
+        self._doubts: list[UncertainSpan] = []
 
     @property
     def series(self) -> int:
@@ -201,7 +201,9 @@ class Increases:
         self._deltas.forget_before(reading.high_us - reading.shifts_us[1] - _DELTAS_KEPT * longest_us)
         refused = {series: why for series, why in page.refused.items() if rules.uses(series)}
         from_us = self._unseen_from_us(Point(), reading)
-        self._doubts += (Doubt(series, from_us, reading.high_us, why) for series, why in refused.items())
+        self._doubts += (
+            UncertainSpan(series, from_us, reading.high_us, why) for series, why in refused.items()
+        )
         for track in tracks.values() if refused or down or (whole and len(present) < len(tracks)) else ():
             if track.series in refused:
                 track.base, track.why, track.absent = None, refused[track.series], True
@@ -213,7 +215,7 @@ class Increases:
             self.probes = max(self.probes, _CHECKS if self._checked_us or is_fine else _PROBES)
         return change == "restarted"
 
-    def settle(self) -> tuple[list[Increase], list[Doubt]]:
+    def settle(self) -> tuple[list[Increase], list[UncertainSpan]]:
         if (reading := self._reading) is None:
             return [], []
         increases, doubts, round_ = self._increases, self._doubts, self._round
@@ -238,15 +240,15 @@ class Increases:
                 fresh.add(track.series.name)
         for track in overdue if reading.whole else ():  # One series may have ended, but not all.
             if track.moved and track.series.name not in fresh:
-                doubts.append(Doubt(track.series, track.low_us, reading.high_us, STALE, most=0))
+                doubts.append(UncertainSpan(track.series, track.low_us, reading.high_us, STALE, most=0))
         for key in gone:
             track = self._tracks[key]
             span = self.read_us or track.low_us, reading.high_us
             if track.series in self.down:
-                doubts.append(Doubt(track.series, *span, DOWN, died=True))
+                doubts.append(UncertainSpan(track.series, *span, DOWN, died=True))
                 continue
             if reading.whole and track.series.name not in shown:  # One idle series may expire, but not all.
-                doubts.append(Doubt(track.series, *span, HIDDEN))
+                doubts.append(UncertainSpan(track.series, *span, HIDDEN))
             if round_ - track.seen > MEMORY:
                 self.uncounted_from_us = max(self.uncounted_from_us, track.high_us)
                 self._fallen.discard(key)
@@ -278,7 +280,7 @@ class Increases:
                 track.most = max(track.most, track.grown.count)
         elif track.last or track.why not in _WITHIN_ITS_VALUE:
             most = track.last.count if track.why in _WITHIN_ITS_VALUE else math.inf
-            self._doubts.append(Doubt(series, track.from_us, track.high_us, track.why, most))
+            self._doubts.append(UncertainSpan(series, track.from_us, track.high_us, track.why, most))
             track.moved_in = self._round
         if track.base is not None and track.end_us:  # Its own pace may be slower than that of the readings.
             self.usual_us = max(self.usual_us, min(2 * track.gap_us, MAX_WAIT_US))
@@ -291,7 +293,7 @@ class Increases:
             series, point, from_us, to_us, *_ = increase
             point = msgspec.structs.replace(point, is_first=True)
             increase, from_us = increase._replace(point=point), min(from_us, to_us - 1)
-            self._doubts.append(Doubt(series, from_us, to_us, BASELINE, point.count, first=point))
+            self._doubts.append(UncertainSpan(series, from_us, to_us, BASELINE, point.count, first=point))
         self._increases.append(increase)
 
     def _await(self, track: Track, reading: Reading) -> bool:
@@ -307,7 +309,7 @@ class Increases:
     def _miss(self, track: Track, to_us: int, died: bool = False) -> None:
         if not track.absent and (track.grown or died or track.seen - track.moved_in < _IDLE):
             why = RESTARTED if died else HIDDEN
-            self._doubts.append(Doubt(track.series, track.from_us, to_us, why, died=died))
+            self._doubts.append(UncertainSpan(track.series, track.from_us, to_us, why, died=died))
         track.absent, track.moved, track.grown = True, False, None
 
     def _moved(self, page: Page, rules: Rules) -> Iterator[Series]:
@@ -325,7 +327,9 @@ class Increases:
             if self.lives.restarted and target_of(track.series) not in targets:
                 continue
             if restarted:
-                self._doubts.append(Doubt(track.series, track.from_us, reading.high_us, RESTARTED, died=True))
+                self._doubts.append(
+                    UncertainSpan(track.series, track.from_us, reading.high_us, RESTARTED, died=True)
+                )
                 track.base, track.why, track.falls, track.last = None, RESTARTED, 0, Point()
                 track.absent = True
             else:
@@ -400,7 +404,7 @@ class Increases:
             if self._begin(track, point, reading):
                 if track.absent and track.why == HIDDEN:  # It had expired. If it was moving, that is named.
                     return
-                self._doubts.append(doubt := Doubt(track.series, from_us, reading.high_us, RESTARTED))
+                self._doubts.append(doubt := UncertainSpan(track.series, from_us, reading.high_us, RESTARTED))
                 self._resets.append(doubt._replace(died=True))
                 return
         elif point.total == last.total and point.buckets == last.buckets:
@@ -417,7 +421,9 @@ class Increases:
         if point.count > last.count + _LEAP * track.most:
             track.came_back = track.fell_between[0] > _LEAP * track.most
         elif not self._has_just_fallen(track) and point.count < min(last.count, 2 * track.most):
-            self._resets.append(Doubt(track.series, track.from_us, reading.high_us, RESTARTED, died=True))
+            self._resets.append(
+                UncertainSpan(track.series, track.from_us, reading.high_us, RESTARTED, died=True)
+            )
         self._fall(key, track, point.count, last.count)
         track.last = point
 
@@ -457,16 +463,16 @@ class Increases:
         if point and deltas.is_repeated(series, point):
             return
         if point and deltas.may_be_forgotten(point):
-            self._doubts.append(Doubt(series, from_us, high_us, FORGOTTEN, point.count))
+            self._doubts.append(UncertainSpan(series, from_us, high_us, FORGOTTEN, point.count))
             return
         is_first = not deltas.follows(series, point)
         deltas.note(series, point)
         is_inherited = self._peers.is_inherited(self._source, series, point, reading)
         if point and from_us >= self.uncounted_from_us and is_inherited:
-            self._doubts.append(Doubt(series, from_us, high_us, INHERITED, point.count))
+            self._doubts.append(UncertainSpan(series, from_us, high_us, INHERITED, point.count))
         elif point and from_us >= self.uncounted_from_us:
             if start_us:
                 from_us = min(from_us, max(start_us + reading.shifts_us[0], self.read_us or 0))
             self._add(Increase(series, point, from_us, high_us, low_us), is_first=is_first)
         elif point and low_us > self.uncounted_from_us:
-            self._doubts.append(Doubt(series, self.uncounted_from_us, high_us, LATE, point.count))
+            self._doubts.append(UncertainSpan(series, self.uncounted_from_us, high_us, LATE, point.count))

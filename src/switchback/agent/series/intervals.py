@@ -22,7 +22,7 @@ class Increase(NamedTuple):
     """It is a first value, and only its absence from the last reading says that its series is new."""
 
 
-class Doubt(NamedTuple):
+class UncertainSpan(NamedTuple):
     series: Series
     from_us: int
     to_us: int

@@ -11,31 +11,21 @@ series whose selector rules out the labels of the process's requests.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import NamedTuple
 
 from switchback.agent.series.intervals import Increase
-from switchback.agent.series.points import MAX_SERIES, Series
+from switchback.agent.series.name_use import Kind, Side, Usage
+from switchback.agent.series.points import MAX_SERIES, Labels, Series
 from switchback.agent.series.rules import Listings, Rules, Term
 from switchback.schedule.selectors import matches
-from switchback.wire.series import SeriesRule
+from switchback.wire.series import NameUse, SeriesRule
 
 _REQUESTS, _READINGS = 100, 20
 _NEARLY_ALL = 0.9
 _OF_A_KIND = "job", "service_name"
-
-
-class Side(NamedTuple):
-    """A gauge, a histogram, or either side of a ratio."""
-
-    rule: SeriesRule
-    is_per: bool
-
-    @property
-    def counts(self) -> bool:
-        return self.is_per or not (self.rule.per or self.rule.tick_us)
 
 
 class Pairing(NamedTuple):
@@ -60,6 +50,10 @@ class Kin:
     share: float = 0.0
     """Of the latest requests, that were counted in the name."""
 
+    @property
+    def counts_nearly_all(self) -> bool:
+        return self.count >= max(_NEARLY_ALL * self.requests, _REQUESTS)
+
 
 @dataclass
 class _Lack:
@@ -69,6 +63,7 @@ class _Lack:
     """Both as they were when `waiting` began."""
     waiting: float = 0.0
     """Its requests since its kin last had any."""
+    served: float = 0.0
     count: float = 0.0
     readings: float = 0.0
     """Both as they would be at the pace of its kin."""
@@ -77,9 +72,10 @@ class _Lack:
         kin.lacked_us = max(kin.lacked_us, now_us)
         if self.since_us <= kin.whole_us:  # It was only read later than the others.
             kin.whole_us = 0
-        if side.counts and kin.count >= max(_NEARLY_ALL * kin.requests, _REQUESTS):
+        if side.counts and kin.counts_nearly_all:
             self.count += requests * min(kin.share, 1)
         self.waiting += requests
+        self.served += requests
         if (theirs := kin.requests - self.kin_requests) > 0:
             self.readings += bool(kin.whole_us) * self.waiting * (kin.readings - self.kin_readings) / theirs
             self.kin_requests, self.kin_readings, self.waiting = kin.requests, kin.readings, 0.0
@@ -90,7 +86,8 @@ class Kinship:
 
     def __init__(self, kins: dict[tuple[Pairing, Hashable], Kin]) -> None:
         self._kins = kins
-        self._kind: Hashable = None
+        self._kind: Kind | None = None
+        self._usages: dict[Side, Usage] = {}
         self._lacks: dict[Pairing, _Lack | None] = {}
         self._gauges: set[SeriesRule] = set()
         """Those that its process has had. `levels` judges one that leaves."""
@@ -113,7 +110,8 @@ class Kinship:
         for each in increases:
             if each.point:
                 by_role[_role(rules, each.series)] += each.point.count
-                self._kind = self._kind or _kind_of(each.series, listings)
+                if self._kind is None:
+                    self._kind = _kind_of((each.series.labels, each.series.shared, *listings))
         counts, requests = defaultdict[Side, float](float), defaultdict[Pairing, float](float)
         for (sides, pairings), count in by_role.items():
             for side in sides:
@@ -136,6 +134,28 @@ class Kinship:
                 kin.share = counts[side] / requests[pairing]
                 kin.whole_us = kin.whole_us or now_us * (now_us - kin.lacked_us > longest_us)
         self._lacks = lacks
+        served = {pairing.side for pairing, count in requests.items() if count}
+        wanted = (Side(term.rule, term.is_per) for term in rules.terms)
+        self._usages = {side: self._usages.get(side) or Usage() for side in wanted}
+        for side, usage in self._usages.items():
+            if side in shown:
+                usage.see_shown(bool(counts[side]) or side.rule in gauges)
+            else:
+                usage.see_absent(side.counts or bool(side.rule.tick_us) or side in served)
+
+    def told(self, listings: Listings) -> Iterator[NameUse]:
+        """For the servers, which see the processes of every agent."""
+        kind = _kind_of(listings) if self._kind is None else self._kind
+        paired = {pairing.side for pairing in self._lacks}
+        for side, usage in self._usages.items():
+            if usage.was_shown or kind or side in paired:
+                yield usage.told(side, kind)
+        for pairing, lack in self._lacks.items():
+            if (side := pairing.side).counts:
+                is_without = lack is not None and lack.served >= _REQUESTS
+                is_steady = lack is None and self._kins[pairing, self._kind].counts_nearly_all
+                key, is_neither = side.key(kind, pairing.beside), not (is_steady or is_without)
+                yield NameUse(side.rule.metric, key, True, int(is_steady), int(is_neither), int(is_without))
 
     def lacked(self) -> list[Pairing]:
         """Those that it is held to, and lacks."""
@@ -150,9 +170,8 @@ def lacking(side: Side) -> str:
     )
 
 
-def _kind_of(series: Series, listings: Listings) -> Hashable:
-    pairs = (pair for labels in (series.labels, series.shared, *listings) for pair in labels)
-    return (frozenset(pair for pair in pairs if pair[0] in _OF_A_KIND),)
+def _kind_of(labels: Iterable[Labels]) -> Kind:
+    return frozenset(pair for its in labels for pair in its if pair[0] in _OF_A_KIND)
 
 
 @lru_cache(2 * MAX_SERIES)

@@ -22,7 +22,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from switchback.agent.series.identity import describes_another
-from switchback.agent.series.intervals import DOWN, STALE, Doubt
+from switchback.agent.series.intervals import DOWN, STALE, UncertainSpan
 from switchback.agent.series.points import (
     MAX_SERIES,
     MEMORY,
@@ -152,7 +152,7 @@ class Levels:
         """The gauges that it has had."""
         self._unsaid: dict[Hashable, tuple[Series, int, str]] = {}
         """Those that may still have a value, with the time since which that is not named, and the cause."""
-        self._doubts: list[Doubt] = []
+        self._doubts: list[UncertainSpan] = []
         self._dead: set[Series] = set()
         self._cut_from_us = 0
         """Every page since this time may have been cut short. 0 if the last was whole."""
@@ -231,15 +231,17 @@ class Levels:
                     if samples.gap_us > samples.longest_us and not samples.ended and samples.values[-1][0]:
                         self._unsaid[key] = series, samples.times_us[-1], UNSAID
                     if unsaid := self._unsaid.pop(key, None):
-                        self._doubts.append(Doubt(series, unsaid[1], time_us, unsaid[2]))
+                        self._doubts.append(UncertainSpan(series, unsaid[1], time_us, unsaid[2]))
                     samples.times_us.append(time_us)
                     samples.values.append((point.total, high_us))
                     samples.series, samples.instruments = series, {series.instrument}
                     samples.heard_us, samples.ended = reading.low_us, False
                     self._shown.add(series)
                 if not rules.gauge_uses(series)[0].is_sure:
-                    self._doubts.append(Doubt(series, last_us, reading.high_us, OVERFLOWED))
-        self._doubts += (Doubt(each, last_us, reading.high_us, why) for each, why in page.refused.items())
+                    self._doubts.append(UncertainSpan(series, last_us, reading.high_us, OVERFLOWED))
+        self._doubts += (
+            UncertainSpan(each, last_us, reading.high_us, why) for each, why in page.refused.items()
+        )
         if reading.whole:
             self._name_dropped(reading, rules, last_us, longest_us)
         for key, samples in self._samples.items():
@@ -268,7 +270,7 @@ class Levels:
         if reading.whole and not (page.refused or page.may_be_cut):  # What a scrape lacks has gone.
             self._unsaid = {key: each for key, each in self._unsaid.items() if key in present}
         self._doubts += (
-            Doubt(series, last_us, reading.high_us, DOWN, died=True) for series in dead | were_dead
+            UncertainSpan(series, last_us, reading.high_us, DOWN, died=True) for series in dead | were_dead
         )
 
     def _name_dropped(self, reading: Reading, rules: Rules, last_us: int, longest_us: int) -> None:
@@ -294,7 +296,7 @@ class Levels:
             has_moved = not is_back and back_us > since_us - longest_us
             is_its_own = family[1] in living and rules.gauge_uses(series) and not describes_another(series)
             if is_its_own and not has_moved and series not in self._dead and series.name not in refused:
-                self._doubts.append(Doubt(series, last_us, reading.low_us, UNSAID))
+                self._doubts.append(UncertainSpan(series, last_us, reading.low_us, UNSAID))
             if is_back or not is_its_own:
                 del self._dropped[family]
 
@@ -307,8 +309,10 @@ class Levels:
             del self._gaps_us[family]
 
     @staticmethod
-    def _staleness(stale: _Samples, reading: Reading) -> list[Doubt]:
-        return [Doubt(stale.series, stale.times_us[-1], reading.high_us, STALE)] * bool(stale.values[-1][0])
+    def _staleness(stale: _Samples, reading: Reading) -> list[UncertainSpan]:
+        return [UncertainSpan(stale.series, stale.times_us[-1], reading.high_us, STALE)] * bool(
+            stale.values[-1][0]
+        )
 
     def _dead_series(self, page: Page, down: Down) -> set[Series]:
         """An app's own gauges of a server may still move."""
@@ -319,11 +323,11 @@ class Levels:
         moving = {each.name for each, point in page.levels if each in down and last.get(each) != point.total}
         return {each for each in self._shown if each in down and each.name not in moving}
 
-    def doubts(self) -> list[Doubt]:
+    def doubts(self) -> list[UncertainSpan]:
         """Since the last call."""
         doubts, self._doubts = self._doubts, []
         for key, (series, from_us, why) in self._unsaid.items():
-            doubts.append(Doubt(series, from_us, self._now_us, why))
+            doubts.append(UncertainSpan(series, from_us, self._now_us, why))
             self._unsaid[key] = series, self._now_us, why
         return doubts
 

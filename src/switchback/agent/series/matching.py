@@ -152,8 +152,8 @@ class Matching:
         for term in (term for term, each in terms.items() if each.grade >= Grade.ZERO):
             self._possible[term].add(self._source)
         if unseen := [each for term, each in terms.items() if not self._possible.get(term)]:
-            fix = "If the name and labels are right, have the service export that series as 0"
-            return Finding("absent", f"{unseen[0].text}. {fix}", "unmatched")
+            remedy = "If the name and labels are right, have the service export that series as 0"
+            return Finding("absent", f"{unseen[0].text}. {remedy}", "unmatched")
         return None
 
 
@@ -175,9 +175,9 @@ def _meanings(term: Term, family: list[tuple[Series, Point]], rules: Rules) -> I
 
 
 def _ambiguous(name: str, rule: SeriesRule, meanings: set[str]) -> str:
-    fix = "Name one, by its unit as in NAME_seconds, by _total for a counter, or by a label"
+    remedy = "Name one, by its unit as in NAME_seconds, by _total for a counter, or by a label"
     converts = "" if rule.per else '. Or give the metric a unit, such as unit = "ms", to convert them'
-    return f"{name} stands for both {' and '.join(sorted(meanings)[:2])}. {fix}{converts}"
+    return f"{name} stands for both {' and '.join(sorted(meanings)[:2])}. {remedy}{converts}"
 
 
 def _evidence(term: Term, family: list[tuple[Series, Point]], page: Page, rules: Rules) -> _Evidence:

@@ -8,22 +8,22 @@ from collections import Counter, defaultdict
 
 from switchback.agent.series.counters import begins_at_zero, counting
 from switchback.agent.series.increases import Increases
-from switchback.agent.series.intervals import Doubt, Increase, Interval
+from switchback.agent.series.intervals import Increase, Interval, UncertainSpan
 from switchback.agent.series.kin import Kinship, lacking
 from switchback.agent.series.levels import Level, Levels
 from switchback.agent.series.lives import Crashes, Starts
 from switchback.agent.series.matching import Finding
-from switchback.agent.series.namesakes import Namesakes
+from switchback.agent.series.name_clashes import NameClashes
 from switchback.agent.series.pasts import Pasts
 from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import Reading
 from switchback.agent.series.row_maker import UNREAD, RowMaker, Settled
 from switchback.agent.series.rules import Rules
-from switchback.agent.series.shown import Shown
+from switchback.agent.series.stale_names import StaleNames
 from switchback.agent.series.stamps import Stamps
 from switchback.agent.series.writers import REPEATED, SEVERAL, Writers
 from switchback.spans import Span, union
-from switchback.wire.series import Uncertain
+from switchback.wire.series import Uncertain, added_up
 
 SLIGHT = 0.1
 """A ratio of what is known stands, if no more than this share of its measurements can be unknown."""
@@ -41,8 +41,8 @@ class Meter(RowMaker):
         self.complete_us = 0
         """Nothing that is still expected can be timed before this."""
         self._levels, self._kinship = Levels(peers.taken_up_us), Kinship(peers.kins)
-        self._starts, self._namesakes, self.shown = Starts(), Namesakes(), Shown()
-        self._namesake_doubts: list[Doubt] = []
+        self._starts, self._name_clashes, self.shown = Starts(), NameClashes(), StaleNames()
+        self._name_clash_doubts: list[UncertainSpan] = []
         self._matched: set[tuple[object, ...]] = set()
         self._pasts, self._writers, self._ahead = Pasts(), Writers(), Interval([], set())
         self._crashes = Crashes()
@@ -90,8 +90,8 @@ class Meter(RowMaker):
         if silence and reading.high_us >= silence[1]:
             self._unread.append((silence[0], reading.high_us))
         if not reading.whole:
-            reading, doubts = self._namesakes.sift(reading)
-            self._namesake_doubts += doubts
+            reading, doubts = self._name_clashes.sift(reading)
+            self._name_clash_doubts += doubts
             self._writers.see(reading, rules, longest_us)
         if self._writers.several.from_us is not None:
             self.increases.note_partial()
@@ -173,7 +173,7 @@ class Meter(RowMaker):
             span = max(from_us, self.increases.uncounted_from_us), self._now_us
             settled.uncertain += self.doubt_all(span, REPEATED, stamps)
         self._writers.note_named(self._now_us)
-        doubts, self._namesake_doubts = doubts + self._namesake_doubts, []
+        doubts, self._name_clash_doubts = doubts + self._name_clash_doubts, []
         new = Interval(increases, self._name(doubts, increases, read_us, stamps, settled))
         sifted = self._pasts.sift(new, stamps.rules_at(self._now_us), final)
         for (counted, invalid), doubts in sifted:
@@ -204,7 +204,7 @@ class Meter(RowMaker):
         rules, now_us = stamps.rules_at(self._now_us), self._now_us
         gauges = {use.rule for series in self._levels.in_use() for use in rules.gauge_uses(series)}
         self._kinship.see(increases, gauges, self.shown.has, rules, stamps.listings, now_us, self._longest_us)
-        self.lacked = self._kinship.lacked()
+        self.lacked, self.names = self._kinship.lacked(), added_up(self._kinship.told(stamps.listings))
         for side in sorted({each.side for each in self.lacked}, key=lacking):
             self._findings[side.rule.metric] = Finding("blind", lacking(side), "invalid")
             if (side.rule.tick_us or side.rule.spread_us) and read_us and read_us < now_us:
@@ -229,7 +229,7 @@ class Meter(RowMaker):
 
     def _name(
         self,
-        doubts: list[Doubt],
+        doubts: list[UncertainSpan],
         increases: list[Increase],
         read_us: int | None,
         stamps: Stamps,

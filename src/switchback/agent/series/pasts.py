@@ -9,7 +9,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from switchback.agent.series.counters import measuring
-from switchback.agent.series.intervals import Doubt, Increase, Interval, earliest_us
+from switchback.agent.series.intervals import Increase, Interval, UncertainSpan, earliest_us
 from switchback.agent.series.rules import Rules
 
 LEAST, FREAK = 100, 10
@@ -23,7 +23,7 @@ PAST = (
 
 class Sifted(NamedTuple):
     counted: Interval
-    doubts: list[Doubt]
+    doubts: list[UncertainSpan]
     """Of the increases that were taken out of it."""
 
 
@@ -51,7 +51,9 @@ class _Held(NamedTuple):
         pasts = _standing_alone(self.firsts, later, rules)
         dropped = {each.series for each in pasts}
         kept = [each for each in self.interval.increases if each.series not in dropped]
-        doubts = [Doubt(each.series, each.from_us, each.to_us, PAST, each.point.count) for each in pasts]
+        doubts = [
+            UncertainSpan(each.series, each.from_us, each.to_us, PAST, each.point.count) for each in pasts
+        ]
         return Sifted(self.interval._replace(increases=kept), doubts)
 
 

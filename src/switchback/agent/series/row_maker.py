@@ -30,7 +30,14 @@ from switchback.clock import SECOND_US
 from switchback.spans import Span
 from switchback.wire.batch import Death, Rows
 from switchback.wire.limits import MAX_LABEL_CHARACTERS
-from switchback.wire.series import MAX_PROBLEM_CHARACTERS, MAX_UNCERTAIN, SourceProblem, Uncertain, Vanishing
+from switchback.wire.series import (
+    MAX_PROBLEM_CHARACTERS,
+    MAX_UNCERTAIN,
+    NameUse,
+    SourceProblem,
+    Uncertain,
+    Vanishing,
+)
 from switchback.wire.stamp import Stamp, Status
 
 TOLD_FOR_US = 300 * SECOND_US
@@ -64,7 +71,8 @@ class RowMaker:
         self._columns, self._matching, self._spread = Columns(), Matching(peers), Spread()
         self.units: tuple[tuple[str, str], ...] = ()
         self.lacks: tuple[tuple[str, int], ...] = ()
-        """Both as in `SourceState`."""
+        self.names: tuple[NameUse, ...] = ()
+        """These three are as in `SourceState`."""
         self._findings: dict[str, Finding] = {}
         self.lacked: list[Pairing] = []
         """What its kin have, and it does not."""

@@ -76,7 +76,7 @@ class Columns:
                 if point and not is_sure:
                     self.invalid[rule.metric] = f"{series.name} {OVERFLOWED}"
                 elif point.buckets and not counts and math.isfinite(point.total):
-                    errors[rule.metric, series.name] += self._checked.error(rule.metric, series.name, point)
+                    errors[rule.metric, series.name] += self._checked.error(rule.metric, series, point)
                 if rule.spread_us:  # `spread` makes its measurements.
                     continue
                 each = sums[rule][labels]
@@ -126,7 +126,7 @@ class Columns:
             if count:
                 total += share
                 share = total * fraction / each.count if fraction and math.isfinite(total) else 0.0
-                table[labels][rule.metric], total = _shared((total - share) * rule.scale, count), 0.0
+                table[labels][rule.metric], total = divided((total - share) * rule.scale, count), 0.0
             if total or fraction:
                 self._sums[rule][labels] = Sum([total], fraction, waited=busy and bool(total), share=share)
 
@@ -182,7 +182,7 @@ def _total(values: list[float]) -> float:
         return math.nan
 
 
-def _shared(total: float, count: int) -> Runs:
+def divided(total: float, count: int) -> Runs:
     """Whole numbers stay whole, so that 3 errors in 100 requests are three ones and 97 zeros."""
     if not total.is_integer():
         return [(total / count, count)]

@@ -11,8 +11,15 @@ import aiohttp
 
 from switchback.agent.options import Scraping
 from switchback.agent.series import identity
-from switchback.agent.series.census import Counts, Likeness, counts_of, likeness_of, twins_among
 from switchback.agent.series.discovery import Discovery, Target, Targets, given, merged
+from switchback.agent.series.duplicate_probe import (
+    Counts,
+    Likeness,
+    counts_of,
+    duplicate_targets_among,
+    likeness_of,
+)
+from switchback.agent.series.duplicate_targets import DuplicateTargets, Place
 from switchback.agent.series.exposition import ACCEPT, check_whole, parse_exposition
 from switchback.agent.series.fetch import TIMEOUT_S, Answer, RefusedError, fetch, new_session
 from switchback.agent.series.machine import here, is_local
@@ -23,7 +30,6 @@ from switchback.agent.series.source import NOT_OWNER, Ending, NotCountingError, 
 from switchback.agent.series.sources import Sources
 from switchback.agent.series.stamps import blocks_at
 from switchback.agent.series.turnover import Turnover
-from switchback.agent.series.twins import Place, Twins
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import InputError, SwitchbackError
 from switchback.node.stamper import FOREVER_US
@@ -61,8 +67,8 @@ class Scraper:
         self._listed: dict[str, Targets] = {"": {url: given(url) for url in scraping.urls}}
         """By discovery."""
         self._followed: dict[str, _Followed] = {}
-        self._twins, self._turnover = Twins(), Turnover()
-        self._census = asyncio.Lock()
+        self._duplicate_targets, self._turnover = DuplicateTargets(), Turnover()
+        self._duplicate_probe = asyncio.Lock()
         self._lists: list[Source] = []
         self._stopping = asyncio.Event()
 
@@ -154,8 +160,8 @@ class Scraper:
             name = here(name, addresses)
         async with self._sources.opened(name) as source:
             source.listed_us, source.listings = listed_us, followed.target.listings
-            followed.share = Share(url, source, self._twins, is_local=followed.is_local)
-            self._twins.add(url, places)
+            followed.share = Share(url, source, self._duplicate_targets, is_local=followed.is_local)
+            self._duplicate_targets.add(url, places)
             while not (source.ready or followed.unlisted):
                 await source.until_ready(FILES_EVERY_S)
             for own in () if source.ready else self._lists:  # It came and went while no server answered.
@@ -164,7 +170,7 @@ class Scraper:
             if listed_us and (died_us := self._paired(source, arrives=True)):
                 for own in self._lists[:1]:  # The stream of the target that it replaces has ended.
                     own.name_unread(died_us)
-            if self._twins.of(url):  # Its past may have been counted under another name.
+            if self._duplicate_targets.of(url):  # Its past may have been counted under another name.
                 source.stand_aside()
             phase, answered = source.link.random.random(), False
             while source.ready:
@@ -173,13 +179,13 @@ class Scraper:
                 answered = await self._scrape(session, followed, source)
                 if leaving:
                     break
-                others = (self._followed[each].target.listings for each in self._twins.of(url))
+                others = (self._followed[each].target.listings for each in self._duplicate_targets.of(url))
                 rules, source.listings = source.rules, listings.union(*others)
                 if source.rules is rules:  # Or else what follows counts under other labels, from now.
                     every_s = self._every_s_of(followed)
                     await _wait(followed.changed, (phase * every_s - loop.time()) % every_s)
             source.end(await self._ending(session, followed, source, answered))
-            self._twins.remove(url)
+            self._duplicate_targets.remove(url)
         del self._followed[url]
 
     async def _ending(
@@ -260,9 +266,9 @@ class Scraper:
 
             page, likeness = await self._sources.parsed(len(answer.body), parse)
             reading = Reading(page, began.low_us, ended.high_us, (shift_us,) * 2, True)
-            self._twins.see(url, reading, likeness)
-            if self._twins.census_for(url):
-                await self._hold_census(
+            self._duplicate_targets.see(url, reading, likeness)
+            if self._duplicate_targets.duplicate_probe_for(url):
+                await self._hold_duplicate_probe(
                     session, url, SAMPLED_WITHIN_S + 2 * (ended.high_us - began.low_us) / SECOND_US
                 )
             if last := followed.share.resumed():
@@ -289,7 +295,7 @@ class Scraper:
         followed.share.claim()
         return True
 
-    async def _hold_census(self, session: aiohttp.ClientSession, url: str, within_s: float) -> None:
+    async def _hold_duplicate_probe(self, session: aiohttp.ClientSession, url: str, within_s: float) -> None:
         """One at a time, since it settles every target that was waiting for one as it began."""
 
         async def read_all(urls: set[str]) -> dict[str, Counts]:
@@ -302,20 +308,22 @@ class Scraper:
                     counts[each.url] = await self._sources.parsed(len(answer.body), count)
             return counts
 
-        async with self._census:
-            if not (due := self._twins.census_for(url)):
+        async with self._duplicate_probe:
+            if not (due := self._duplicate_targets.duplicate_probe_for(url)):
                 return
             likeness, urls = due
-            waiting = set(filter(self._twins.awaits_census, urls))  # A later reading may differ.
+            waiting = set(
+                filter(self._duplicate_targets.awaits_duplicate_probe, urls)
+            )  # A later reading may differ.
             first = await read_all(urls)
             second = await read_all(set(first))
             if url not in second:
-                self._twins.note_census(url, set(), {})
+                self._duplicate_targets.note_duplicate_probe(url, set(), {})
             for each in second:
                 async with self._sources.turn():
-                    if each in waiting and self._twins.awaits_census(each):
-                        matches = dict(twins_among(first, second, each, likeness))
-                        self._twins.note_census(each, set(second), matches)
+                    if each in waiting and self._duplicate_targets.awaits_duplicate_probe(each):
+                        matches = dict(duplicate_targets_among(first, second, each, likeness))
+                        self._duplicate_targets.note_duplicate_probe(each, set(second), matches)
 
 
 async def _sample(session: aiohttp.ClientSession, followed: _Followed, within_s: float) -> Answer | None:

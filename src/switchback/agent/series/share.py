@@ -1,8 +1,8 @@
 """What one target counts of a server that may have other names, and what it names when that changes."""
 
+from switchback.agent.series.duplicate_targets import DuplicateTargets
 from switchback.agent.series.points import Reading
 from switchback.agent.series.source import NOT_OWNER, Source
-from switchback.agent.series.twins import Twins
 from switchback.wire.source_names import name_of
 
 SECOND_READER = (
@@ -12,10 +12,12 @@ SECOND_READER = (
 
 
 class Share:
-    def __init__(self, url: str, source: Source, twins: Twins, *, is_local: bool) -> None:
+    def __init__(
+        self, url: str, source: Source, duplicate_targets: DuplicateTargets, *, is_local: bool
+    ) -> None:
         """Agents that have one name for a local target are on one machine."""
         self._is_local = is_local
-        self._url, self._source, self._twins = url, source, twins
+        self._url, self._source, self._duplicate_targets = url, source, duplicate_targets
         self._aside_since_us = self._aside_at_us = 0
         """Its first and its latest reading since another name may have counted for it."""
         self._unsure: Reading | None = None
@@ -24,13 +26,13 @@ class Share:
         """The run id of the server that its latest reading counts."""
 
     def resumed(self) -> Reading | None:
-        """Its last reading, if a census has since shown that nobody counts for it. It counts from there."""
+        """Its last reading, if a probe has since shown that nobody counts for it. It counts from there."""
         unsure, self._unsure = self._unsure, None
         if (
             not unsure
             or self._source.is_anothers
-            or self._twins.of(self._url)
-            or self._twins.covered_us(self._url)
+            or self._duplicate_targets.of(self._url)
+            or self._duplicate_targets.covered_us(self._url)
         ):
             return None
         self._aside_since_us = self._aside_at_us = 0
@@ -38,21 +40,27 @@ class Share:
 
     def of(self, reading: Reading) -> Reading | None:
         """Without the series that another name counts. None if that leaves nothing."""
-        url, source, twins, page, self._server = self._url, self._source, self._twins, reading.page, ""
+        url, source, duplicate_targets, page, self._server = (
+            self._url,
+            self._source,
+            self._duplicate_targets,
+            reading.page,
+            "",
+        )
         source.started_us = page.started_us
         if source.is_anothers:
-            twins.note_anothers(url)
+            duplicate_targets.note_anothers(url)
             source.claim(source.server and page.server)
             is_unverified = page.is_anonymous and not self._is_local and source.rules.reads_any(page)
             source.say(SECOND_READER if is_unverified else NOT_OWNER, may_be_another=is_unverified)
             return None
-        if page.is_down and twins.of(url):
-            twins.retire(url)
+        if page.is_down and duplicate_targets.of(url):
+            duplicate_targets.retire(url)
             source.claim("")
-        elif (leader := twins.leader_of(url)) != url:
+        elif (leader := duplicate_targets.leader_of(url)) != url:
             return self._beside(leader, reading)
         elif self._aside_since_us:
-            source.doubt((max(twins.covered_us(url), self._aside_since_us), reading.high_us), "")
+            source.doubt((max(duplicate_targets.covered_us(url), self._aside_since_us), reading.high_us), "")
             source.stand_aside()
             self._aside_since_us = self._aside_at_us = 0
         self._server = page.server if page.server and source.rules.reads_any(page) else source.server
@@ -66,20 +74,20 @@ class Share:
 
     def note_silence(self, *, is_overdue: bool) -> None:
         """Another name may count until it is read again. So may another agent's, once it `is_overdue`."""
-        self._twins.retire(self._url)
+        self._duplicate_targets.retire(self._url)
         self._unsure = None
         self._source.started_us *= not self._source.is_anothers
-        has_heirs = self._twins.of(self._url) or (is_overdue and self._source.server)
+        has_heirs = self._duplicate_targets.of(self._url) or (is_overdue and self._source.server)
         if has_heirs and (now := self._source.now()):
             self._aside_since_us = self._aside_since_us or now.low_us - self._source.silent_us
             self._source.claim("")
 
     def _beside(self, leader: str, reading: Reading) -> Reading | None:
-        source, page = self._source, reading.page.without(self._twins.shared(self._url, leader))
+        source, page = self._source, reading.page.without(self._duplicate_targets.shared(self._url, leader))
         source.claim("")
         source.say(f"It is not counted, since it is another name for {name_of(leader)}.")
         is_empty = not (page.points or page.levels or page.refused)
-        if not self._twins.is_sure(self._url, leader):
+        if not self._duplicate_targets.is_sure(self._url, leader):
             source.doubt((self._aside_at_us or reading.low_us, reading.high_us), "")
             self._unsure = reading if is_empty else None
         if is_empty or not self._aside_at_us:

@@ -98,8 +98,8 @@ class Stamps:
     def __init__(
         self, grant_state: GrantState, monotonic_us: int, past: Past, listings: Listings = UNLISTED
     ) -> None:
-        if grant_state.fix:
-            past.remember(grant_state, grant_state.fix.at(monotonic_us).middle_us)
+        if grant_state.time_bounds:
+            past.remember(grant_state, grant_state.time_bounds.at(monotonic_us).middle_us)
         self._decisions, _ = due(grant_state, monotonic_us)
         self._grants, self.listings, self._past = list(past.grants.values()), listings, past
         self._rules: dict[tuple[tuple[str, int], ...], Rules] = {}

@@ -20,7 +20,7 @@ def owing_for_cut_short(
     owed = PendingRestore()
     for experiment in grant.experiments:
         is_cut_short = experiment.halted or is_stopped_by_restore(experiment)
-        if is_cut_short and max(experiment.start_us, last.at_us if last else 0) < (grant.opening or 0):
+        if is_cut_short and max(experiment.start_us, last.at_us if last else 0) < (grant.install_epoch or 0):
             for control, *others in (run.settings for run in experiment.runs):
                 changed = {name for arm in others for name in arm if arm[name] != control.get(name)}
                 owed = owed.adding(among(changed.intersection(settings), control), others)

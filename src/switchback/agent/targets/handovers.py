@@ -5,8 +5,6 @@ from collections.abc import Collection
 from switchback.clock import SECOND_US
 from switchback.wire.vouch import CacheState
 
-UNTOLD_US = 10 * SECOND_US
-"""An agent that does not say when it sets control has done so within this time before it leaves."""
 NOTICE_US = 2 * SECOND_US
 """For a watchdog to see that it is done, and tell the servers."""
 TWIN_PATIENCE_US = 10 * SECOND_US
@@ -56,8 +54,6 @@ class Handovers:
     def __init__(self, first: CacheState | None) -> None:
         """`first` is what the ledger had when this agent started."""
         self._undone_us = (first and first.undone_us) or 0
-        self._is_untold = bool(first and first.agent and first.undone_us is None)
-        """It is replacing an agent of 0.6.0, which does not say."""
         self._overlaps = False
         self._seen_us: dict[str, int] = {}
         if first:
@@ -86,12 +82,10 @@ class Handovers:
     def may_explain(self, rolled_back: Collection[str]) -> bool:
         return not self._seen_us.keys().isdisjoint(rolled_back)
 
-    def hear(self, latest: CacheState | None, overlaps: bool, now_us: int) -> set[str] | None:
+    def hear(self, latest: CacheState | None, overlaps: bool) -> set[str] | None:
         """The rollbacks that another's control explains, or None unless there is news of one."""
         undone_us = (latest and latest.undone_us) or 0
-        if self._is_untold and self._overlaps and not overlaps:
-            undone_us = max(now_us - UNTOLD_US, self._undone_us + 1)
-        self._overlaps, self._is_untold = overlaps, self._is_untold and overlaps
+        self._overlaps = overlaps
         if undone_us <= self._undone_us:
             return None
         self._undone_us = undone_us

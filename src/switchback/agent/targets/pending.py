@@ -8,11 +8,12 @@ the restore is pending until a save is seen that can only have been of control.
 """
 
 from collections.abc import Collection, Iterable
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from switchback import formats
 from switchback.agent.targets.target import Reading, among
 from switchback.node.stamper import Settings
 
@@ -20,7 +21,7 @@ from switchback.node.stamper import Settings
 class PendingRestore(msgspec.Struct, frozen=True):
     """It can never confirm an arm."""
 
-    format: Literal[1, 2] = 2
+    format: formats.PendingRestore = 2
     control: Settings = {}
     applied: dict[str, list[Any]] = {}
     """The other values that agents may have set. Format 1 lists none, and then it can be any."""

@@ -156,7 +156,7 @@ class Watchdog:
 
 
 class _Restorer:
-    def __init__(self, orders: Orders, duty: Duty) -> None:
+    def __init__(self, orders: Orders, duty: Duty, undone_us: int = 0) -> None:
         self._orders = orders
         self._state_dir = StateDir(Path(orders.state_dir))
         self._target = orders.spec.open()
@@ -164,7 +164,7 @@ class _Restorer:
         self._reached, self._is_shared = duty.reached, duty.is_shared
         self._down = False
         self._problem = ""
-        self._undone_us = 0
+        self.undone_us = undone_us
 
     def step(self, keep_pending: bool = True) -> bool:
         """True if the target needs nothing more.
@@ -179,7 +179,7 @@ class _Restorer:
             if step.action is not Action.APPLY:
                 break
             if self._state.undoes_treatment(observed):
-                self._undone_us = _now_us()
+                self.undone_us = _now_us()
             self._choose(wanted, self._apply(), _now_us())
         self._down = isinstance(observed, TargetDownError) and self._reached
         saved = self._state.pending.saved
@@ -228,7 +228,7 @@ class _Restorer:
         while self._state.pending:
             with self._turn() as ours:
                 if not ours:
-                    if self._is_shared and self._undone_us:
+                    if self._is_shared and self.undone_us:
                         self._tell(done=True, is_succeeded=True)
                     return False
                 watched = time.monotonic() > watch_until_s
@@ -236,7 +236,7 @@ class _Restorer:
                 if done and watched and not self._down:
                     with contextlib.suppress(OSError):
                         self._state_dir.owe(self._state.pending)  # What is left is for the next agent.
-            if watched and told != (told := (done, self._down, self._state.pending.saved, self._undone_us)):
+            if watched and told != (told := (done, self._down, self._state.pending.saved, self.undone_us)):
                 self._tell(done)
             if done and watched:
                 break
@@ -301,7 +301,7 @@ class _Restorer:
                         None if is_succeeded else state,
                         retire=self._down and not is_succeeded,
                         unless_taken_over=bool(returned_as),
-                        undone_us=self._undone_us,
+                        undone_us=self.undone_us,
                     )
                 )
         except UnavailableError as error:
@@ -315,6 +315,8 @@ class _Duties:
         self.by_target: dict[str, tuple[Orders, Duty]] = {}
         self._left_s: dict[str, float] = {}
         """Of the silence that each driver is allowed."""
+        self._undone_us: dict[str, int] = {}
+        """What was undone while a hung agent stood still is told only after its end."""
 
     def take(self, line: bytes) -> None:
         for beat in msgspec.json.decode(line, type=list[_Beat]):
@@ -350,8 +352,10 @@ class _Duties:
 
     def for_each(self, work: Callable[[_Restorer], object]) -> None:
         """All at once, so that a target that hangs holds up no other."""
-        with ThreadPoolExecutor(len(self.by_target) or 1) as pool:
-            list(pool.map(work, [_Restorer(*each) for each in self.by_target.values()]))
+        restorers = {key: _Restorer(*its, self._undone_us.get(key, 0)) for key, its in self.by_target.items()}
+        with ThreadPoolExecutor(len(restorers) or 1) as pool:
+            list(pool.map(work, restorers.values()))
+        self._undone_us = {key: each.undone_us for key, each in restorers.items()}
 
 
 def _finish(restorer: _Restorer) -> None:

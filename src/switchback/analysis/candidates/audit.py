@@ -10,23 +10,23 @@ from switchback.analysis.candidates.report import AuditedSteps
 from switchback.analysis.candidates.rule import next_step, without_harmful
 from switchback.errors import InputError
 from switchback.schedule.candidates import as_written, continued, opened, stepped
-from switchback.schedule.versions import History, Version
+from switchback.schedule.versions import ExperimentRecord, Version
 
 
-def audit_steps(history: History, readings: Readings, end_block: int) -> AuditedSteps:
+def audit_steps(record: ExperimentRecord, readings: Readings, end_block: int) -> AuditedSteps:
     """`readings` has the blocks before `end_block`."""
-    first, screen = history.version_at(0), history.experiment.screen
+    first, screen = record.version_at(0), record.experiment.screen
     problems = []
     if opened(as_written(first.experiment)) != first.experiment:
         problems.append((0, "the screen does not begin as its file says"))
-    for before, after in pairwise(history.versions[first.number - 1 :]):
-        found = _problems(history, readings, end_block, before, after)
+    for before, after in pairwise(record.versions[first.number - 1 :]):
+        found = _problems(record, readings, end_block, before, after)
         problems += ((after.first_block, f"version {after.number} {each}") for each in found)
     return AuditedSteps(len(screen.steps) - 1 if screen else 0, tuple(problems))
 
 
 def _problems(
-    history: History, readings: Readings, end_block: int, before: Version, after: Version
+    record: ExperimentRecord, readings: Readings, end_block: int, before: Version, after: Version
 ) -> Iterator[str]:
     old, new = before.experiment, after.experiment
     if old.screen == new.screen or not (old.screen and new.screen):
@@ -44,7 +44,7 @@ def _problems(
     if stepped(old, step) != new:
         yield "changes more than one step of the screen"
     if "harmful" in step.dropped.values():
-        due = without_harmful(old.screen, history.harmful_candidates & step.dropped.keys())
+        due = without_harmful(old.screen, record.harmful_candidates & step.dropped.keys())
     else:
         due = next_step(old.screen, readings, min(step.judged_blocks, end_block))
     if due != replace(step, first_block=due.first_block if due else 0):

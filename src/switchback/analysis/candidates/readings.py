@@ -12,7 +12,7 @@ from switchback.ledger.histogram import bucket_bounds
 from switchback.ledger.seal import MetricSummary, Seal
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.stamp import Status
 
 Totals = Mapping[str, Sequence[float]]
@@ -31,6 +31,8 @@ class Readings:
         """By metric: the values, and the traffic behind them, which is 0 where there is no value."""
         self.failures = np.zeros((2, len(clusters), 0))
         """The deaths, and the share of requests that went unrecorded. NaN where nobody counted."""
+        self.quiet: set[int] = set()
+        """These blocks have no values."""
 
     def reach(self, blocks: int) -> None:
         if (more := blocks - self.arms.shape[1]) > 0:
@@ -38,12 +40,15 @@ class Readings:
             self.cells = {name: np.pad(its, ((0, 0), (0, 0), (0, more))) for name, its in self.cells.items()}
             self.failures = np.pad(self.failures, ((0, 0), (0, 0), (0, more)), constant_values=np.nan)
 
-    def add(self, history: History, seal: Seal, included: Totals, excluded: Totals) -> None:
+    def add(self, record: ExperimentRecord, seal: Seal, included: Totals, excluded: Totals) -> None:
         """The seal needs its metrics only if a quantile decides."""
         plan = seal.plan
         self.reach(plan.block + 1)
         cell = self.rows[seal.cluster], plan.block
-        self.arms[cell] = self.names.index(history.arm_name(plan.version, plan.arm))
+        self.arms[cell] = self.names.index(record.arm_name(plan.version, plan.arm))
+        if record.experiment.is_quiet(plan.block):
+            self.quiet.add(plan.block)
+            return
         self.failures[:, *cell] = _failures(seal)
         left_out = sum(sum(counts[KEPT]) for counts in seal.excluded.values())
         if ran_its_arm(sum(seal.confirmed[KEPT]), left_out) and Status.SUSPENDED.label not in seal.excluded:

@@ -45,6 +45,8 @@ DILUTION = 4
 """Requests on the wrong arm cost up to this many times their share of the effect, through shared state."""
 REACH = 3
 """An unseen block may lie this many standard deviations from the seen ones."""
+UNEVEN = 0.02
+"""If an arm's share of the time is further from a half, the counts of deaths would mislead without it."""
 FLEET_CHECKS = ("loss", "missing", "deaths", "exclusion", "contamination", "traffic")
 """What these find holds for every metric."""
 BOUND_CHECKS = ("hidden_effect", "silenced", "silent_holds", "uncounted_harm", "outlasting")
@@ -137,14 +139,22 @@ class DataLoss:
         outlasting = of_control or check_outlasting(measure, margin - harm)
         return list(filter(None, [check_uncounted(measure, left), outlasting]))
 
-    def check_bounds(self, interval: Interval, verdict: Verdict, control: float | None = None) -> list[Check]:
+    def check_bounds(
+        self,
+        interval: Interval,
+        verdict: Verdict,
+        control: float | None = None,
+        quantile: float | None = None,
+    ) -> list[Check]:
         """Whether what was not seen could take this verdict away. A quantile gives its own `control`."""
         measure = self._measure
         if measure.guardrails:
             return []
         to_mean = self._to_mean(control)
         effect, *ends = (to_mean * abs(each or 0) for each in (interval.effect, interval.low, interval.high))
-        margin = to_mean * (measure.series.metric.margin_at(control or measure.control) or 0)
+        margin = to_mean * (
+            measure.series.metric.of_quantile(quantile).margin_at(control or measure.control) or 0
+        )
         # How far the effect, and the nearer end of its interval, are from losing this verdict.
         room, edge = (
             (margin - effect, margin - max(ends))
@@ -327,7 +337,11 @@ class DataLoss:
         sealed, dated = (self._by_arm(each * rows) for each in (self._measure.table.deaths[0], deaths))
         counts = "{:,} under treatment, {:,} under control."
         edges = f" Those at a block's very end may have come in the next, which gives {counts.format(*dated)}"
-        return f"Nodes that crashed or fell silent: {counts.format(*sealed)}{edges * (dated != sealed)}"
+        found = f"Nodes that crashed or fell silent: {counts.format(*sealed)}{edges * (dated != sealed)}"
+        treatment, control = self._by_arm(1.0 * (self._scheduled & rows))
+        share = treatment / max(treatment + control, 1)
+        is_uneven = abs(share - 0.5) > UNEVEN
+        return found + f" Treatment had {share:.0%} of the time." * (any(sealed) and is_uneven)
 
     def _by_arm(self, counts: Floats) -> tuple[int, int]:
         """Treatment's total, then control's."""
@@ -422,6 +436,9 @@ class DataLoss:
                 "setting and put it back."
             )
             return Check("contamination", "passed", finding, bears=True)
+        if self._will_be_outweighed(off_arm):
+            finding += ". That has stopped, and the rest of the run can outweigh it."
+            return Check("contamination", "suspect", finding, "Let the experiment run.")
         return Check(
             "contamination",
             "failed",
@@ -430,6 +447,17 @@ class DataLoss:
             f"{self._worst_exclusion(off_arm)}`switchback blocks` gives the reasons for exclusion. Remove "
             "them, then run again.",
         )
+
+    def _will_be_outweighed(self, off_arm: Floats) -> bool:
+        """By the planned end, if every pair to come is like the latest."""
+        measure, table = self._measure, self._measure.table
+        if table.stage != "running" or not table.planned_pairs:
+            return False
+        wrong, requests = (
+            (each * measure.contrast.seen).sum() + (table.planned_pairs - table.pairs) * each[:, -2:].sum()
+            for each in (off_arm, measure.confirmed + measure.excluded)
+        )
+        return bool(DILUTION * wrong < TOLERANCE * requests / 2)
 
     def _worst_exclusion(self, off_arm: Floats) -> str:
         table = self._measure.table

@@ -1,6 +1,6 @@
 """The check `launch`: in words, what is known about a full launch, and what would settle the rest."""
 
-from switchback.analysis.checks.biases import Biases, spell_found
+from switchback.analysis.checks.biases import Biases, episode_found
 from switchback.analysis.checks.carry_over import shown
 from switchback.analysis.checks.rare_harm import check_rare_harm
 from switchback.analysis.estimates.answer import Answer
@@ -27,8 +27,8 @@ def explain(answer: Answer, row: MetricResult) -> Check | None:
     reach = f"from {signed(launch.low)} to {signed(launch.high)}"
     if decide(row.interval, row) == "undecided" == verdict_of(row):
         finding = f"Once a full launch has settled, it could be anywhere {reach}."
-        if answer.settled and (spell := answer.settled.spell):
-            finding = f"{spell_found(spell)} {finding}"
+        if answer.settled and (episode := answer.settled.episode):
+            finding = f"{episode_found(episode)} {finding}"
             step = "Find out what happened late in the holds. If it was an incident, you can set it aside."
             return Check("launch", "suspect", finding, step)
         step = _SETTLES if table.settles_within_us is None else "Give it more time."
@@ -41,7 +41,9 @@ def explain(answer: Answer, row: MetricResult) -> Check | None:
         finding = (
             f"This rests on your word in `settles_within`: the change is taken to settle within {within}."
         )
-    if table.schedule.sides is not None:
+    if table.schedule.grouped:
+        finding += " This rests on your word in `[groups]`, that the change acts on nothing that they share."
+    elif table.schedule.sides is not None:
         finding += ' This rests on your word in `coin = "matched"`, that the change acts on nothing shared.'
     return Check("launch", "passed", finding, bears=True)
 

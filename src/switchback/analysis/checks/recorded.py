@@ -109,7 +109,17 @@ def check_recorded_everywhere(measure: Measure) -> Check | None:
     if measure.series.metric.implied:
         return None  # It guards wherever it is recorded.
     bearable = bearable_share(measure) if measure.guardrails else LARGE_SHIFT
-    return _in_clusters(measure, bearable) or _in_sources(measure, bearable)
+    return _in_clusters(measure, bearable) or _in_sources(measure, bearable) or _never_in_time(measure)
+
+
+def _never_in_time(measure: Measure) -> Check | None:
+    """A good outcome that a query has never shown cannot be seen to fall. It may be marked too late."""
+    series = measure.series
+    if not (series.metric.query and series.metric.better == "higher") or series.sums.any():
+        return None
+    finding = f"The query has given {measure.name} a sum of 0 in every window, so no fall in it could show."
+    step = "Check the query, and that each row has its outcome within `--arrives-within`. Then run again."
+    return Check(EVERYWHERE, measure.table.doubt, finding, step)
 
 
 def _in_sources(measure: Measure, bearable: float) -> Check | None:
@@ -122,7 +132,7 @@ def _in_sources(measure: Measure, bearable: float) -> Check | None:
         return None
     where = measure.table.clusters[int((blind * treated).sum(axis=1).argmax())]
     finding = (
-        f"{share:.2%} of treatment's requests, most of all in {where}, were served by processes from whose "
+        f"{share:.2%} of treatment's values, most of all in {where}, were due from processes from whose "
         f"series {measure.name} cannot be made, as after a deploy that renames a series or a label."
     )
     step = "`switchback create --check` and the agent's log say what they lack. Fix that, and run again."

@@ -13,7 +13,7 @@ from functools import cached_property, reduce
 
 from switchback.analysis.checks.biases import BEYOND_CHANCE, Biases
 from switchback.analysis.estimates.intervals import FULL_RUN, MIN_PAIRS, Estimate, Look
-from switchback.analysis.estimates.launch import NOTHING, Beside, Holds
+from switchback.analysis.estimates.long_run_effect import NOTHING, Beside, Holds
 from switchback.analysis.estimates.settling import Settled
 from switchback.analysis.report import Interval
 
@@ -35,6 +35,7 @@ class Answer:
     look: Look
     scale: float = 1.0
     beside: Beside = field(default_factory=Beside)
+    direct: Estimate | None = None
 
     @property
     def neighbours(self) -> tuple[str, ...]:
@@ -56,7 +57,11 @@ class Answer:
 
     @cached_property
     def interval(self) -> Interval:
-        return hull(self.likeliest, self.launch, self._if_only_jumps())
+        return hull(self.likeliest, self.launch, self._if_only_jumps(), self._if_it_grows())
+
+    def _if_it_grows(self) -> Interval:
+        growing = self.settled and self.look.of_primary and self.settled.growing
+        return self._bound(self.with_minutes(growing)) if growing else Interval()
 
     def _if_only_jumps(self) -> Interval:
         """The short blocks' answer, if jumps in the noise could be all that moved the effect away from it."""
@@ -169,7 +174,9 @@ class Answer:
 
     @property
     def _length(self) -> float | None:
-        return 2 * self.biases.table.pairs / self.biases.launch.horizon if self.settled else None
+        return (
+            int(self.biases.table.schedule.free.sum()) / self.biases.launch.horizon if self.settled else None
+        )
 
     @cached_property
     def allowed(self) -> list[Estimate]:
@@ -177,16 +184,24 @@ class Answer:
         biases, launch = self.biases, self.biases.launch
         minutes = launch.minutes or NOTHING
         if settled := self.settled:
-            both = settled.spikes.effect, settled.spikes.with_unseen
+            both = [settled.spikes.effect, settled.spikes.with_unseen]
+            both += [settled.stalls.with_unseen.less(-self.unseen_in_washouts)] if settled.stalls else []
             return [self.with_minutes(each.plus(spikes)) for spikes in both for each in settled.allowed]
         if not biases.table.settles_in_washout:
             return []
         # To choose a coin that never flips the fleet, and declare no memory, is to vouch for what it shares.
-        shared = launch.shared if biases.table.schedule.together.sum() >= MIN_PAIRS else biases.shared
+        # So it is to name groups.
+        schedule = biases.table.schedule
+        is_measured = schedule.together[schedule.free[0::2]].sum() >= MIN_PAIRS and not schedule.grouped
+        shared = launch.shared if is_measured else biases.shared
         if shared is None:
             return []
         effect = self._plus(self.short, [shared, minutes])
         return [effect, *(effect.less(-self.scale * move) for move in biases.possible_moves)]
+
+    @property
+    def unseen_in_washouts(self) -> float:
+        return self.biases.launch.unseen_in_washouts * self.scale
 
     def with_minutes(self, effect: Estimate) -> Estimate:
         return self._plus(effect, [self.biases.launch.minutes or NOTHING])

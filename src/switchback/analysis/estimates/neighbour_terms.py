@@ -12,6 +12,9 @@ nothing. So the series says which count, in two ways:
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+import numpy as np
+
+from switchback.analysis.estimates.intervals import Estimate
 from switchback.analysis.estimates.shapes import early_shapes, late_shapes, stays
 from switchback.analysis.estimates.spectrum import SeriesFit
 from switchback.analysis.inputs.table import Flags, Floats, Integers, Neighbour
@@ -19,6 +22,8 @@ from switchback.analysis.inputs.table import Flags, Floats, Integers, Neighbour
 ACTING_ERROR = 0.002
 RIVAL_ERROR = 0.01
 """That one term of one neighbour is clear by chance."""
+ALIKE = 0.7
+"""A correlation. The data could seldom show that such a neighbour acts, however much it does."""
 ALWAYS_FITTED = 2
 """Of a neighbour that counts, so many of the first terms, clear or not: its arm and its slowest lag."""
 
@@ -51,8 +56,13 @@ def acting_and_rival(
     signal: Sequence[int],
     nuisances: Sequence[Floats],
     candidates: Sequence[Candidate],
+    untossed: bool = False,
+    calm: Flags | None = None,
 ) -> tuple[Allowance, Allowance]:
-    """`own` are the terms of our own change, from its arm on. `signal` numbers those that are never noise."""
+    """`own` are the terms of our own change, from its arm on. `signal` numbers those that are never noise.
+
+    If our holds are `untossed`, a neighbour whose arm is much like ours is taken to act.
+    """
     if not candidates:
         return Allowance(), Allowance()
     terms, places = list(own), list[range]()
@@ -64,13 +74,13 @@ def acting_and_rival(
     def clear(model: Sequence[int], known: Sequence[int], error: float, only_one: bool) -> list[int]:
         """The clearest joins first. One that was left in the noise would hide itself, so none is."""
         found: list[int] = []
-        fit = SeriesFit(values, terms, nuisances, known)
+        fit = SeriesFit(values, terms, nuisances, known, calm)
         while True:
             among = places[owner[found[0]]] if only_one and found else owner
             if (best := fit.clearest([*model, *found], list(among))) is None:
                 return found
             more = sorted({*found, best, *places[owner[best]][:ALWAYS_FITTED]} - {*model})
-            fit = SeriesFit(values, terms, nuisances, [*known, *more])
+            fit = SeriesFit(values, terms, nuisances, [*known, *more], calm)
             slope = fit.sum_of_slopes([*model, *found, best], [best])
             if not slope or abs(slope.value) <= slope.half_width(error):
                 return found
@@ -80,6 +90,23 @@ def acting_and_rival(
         names = dict.fromkeys(candidates[owner[each]].name for each in found)
         return Allowance(tuple(names), tuple(terms[each] for each in found))
 
-    acting = clear(range(len(own)), range(len(own)), ACTING_ERROR, only_one=False)
+    alike = [
+        each
+        for place in places * untossed
+        if np.ptp(terms[place[0]]) and abs(np.corrcoef(own[0], terms[place[0]])[0, 1]) > ALIKE
+        for each in place[:ALWAYS_FITTED]
+    ]
+    known = [*range(len(own)), *alike]
+    acting = alike + clear(known, known, ACTING_ERROR, only_one=False)
     rival = clear([0, *acting], [*signal, *acting], RIVAL_ERROR, only_one=True)
     return allowance(acting), allowance(rival)
+
+
+def no_surer_than(alone: Estimate, beside: Estimate) -> Estimate:
+    """Our effect `beside` the neighbours, who may explain it away or add doubt, but never prove it.
+
+    They were picked for fitting these very values. Among many, some fit a few incidents exactly, and leave no
+    error at all. So what they add to the effect counts as error, and they take none away.
+    """
+    value = sorted((0.0, alone.value, beside.value))[1]
+    return Estimate(value, max(alone.se, beside.se, abs(beside.value - value)), min(alone.df, beside.df))

@@ -183,7 +183,7 @@ def _in_phases(keys: Integers, counts: Floats, q: float, phases: Integers, with_
 
     Each starts as its block's own quantile. Their mean misses the phase's only as far as blocks differ, so
     the gap goes to the blocks that stand out. Spread evenly, it would look like a sharp step at every flip,
-    and so like a sure effect. Unless `with_incidents`, each phase's most extreme spell has no part in that.
+    and so like a sure effect. Unless `with_incidents`, each phase's most extreme episode has no part in that.
     """
     values, sizes = _quantiles(keys, counts, q), counts.sum(axis=1)
     for phase in np.unique(phases[sizes > 0]):
@@ -200,9 +200,9 @@ def _in_phases(keys: Integers, counts: Floats, q: float, phases: Integers, with_
 def _incident(apart: Floats, among: int) -> Flags:
     """The unbroken blocks that stand over half as far `apart` as the furthest, if they are few of so many."""
     far = apart > apart.max() / 2
-    spells = (~far).cumsum()
-    spell = far & (spells == spells[apart.argmax()])
-    return np.asarray(spell & (spell.sum() <= _LONGEST_INCIDENT * among))
+    episodes = (~far).cumsum()
+    episode = far & (episodes == episodes[apart.argmax()])
+    return np.asarray(episode & (episode.sum() <= _LONGEST_INCIDENT * among))
 
 
 def value_step(sums: Floats) -> float:

@@ -4,6 +4,8 @@ An effect may reach its end in many ways, and the data seldom says which. So eac
 is zero once the effect has settled. Shapes that the data clearly shows join the model. Each of the others is
 then fitted beside it in turn, and every such fit is an answer. Harm that comes after the time to settle has
 shapes too, which only ever count against the treatment.
+
+Every series bridges the quiet times. A bridge has no noise of its own, so the noise is measured without them.
 """
 
 import math
@@ -14,16 +16,16 @@ from functools import cached_property
 import numpy as np
 from scipy.fft import rfft
 
+from switchback.analysis.estimates.episodes import STEPS, effect_in_an_episode
 from switchback.analysis.estimates.fleet_series import FleetSeries
 from switchback.analysis.estimates.intervals import Estimate
 from switchback.analysis.estimates.jumps import jumpy_flips, release_size
 from switchback.analysis.estimates.mix import mix_terms
 from switchback.analysis.estimates.neighbour_terms import Allowance, Candidate, acting_and_rival, terms_of
-from switchback.analysis.estimates.shapes import early_shapes, lags_of, late_shapes
+from switchback.analysis.estimates.shapes import BRIEF_STAY, early_shapes, lags_of, late_shapes
 from switchback.analysis.estimates.spectrum import SeriesFit
-from switchback.analysis.estimates.spells import STEPS, effect_in_a_spell
 from switchback.analysis.estimates.spikes import Spikes, spike_heights
-from switchback.analysis.inputs.table import Floats, Integers, Neighbour
+from switchback.analysis.inputs.table import Flags, Floats, Integers, Neighbour
 
 MAX_SHAPES = 3
 MAX_JUMPS = 48
@@ -40,6 +42,8 @@ CERTAIN = 4
 """Late harm rests on one hold, in which a release or an incident would look the same. So the effect without
 it stays an answer, up to this many standard errors. It always does until the flip back has shown whether the
 harm goes with treatment, and if nothing else shows that treatment acts."""
+GROWS_FOR = 14
+"""In times to settle. Harm that rises steadily has then reached its mean over a launch's first two weeks."""
 LOAD_ERROR, LOAD_SHIFT = 0.02, 0.01
 """Treatment moves the fleet's traffic if that is clear at this error, and by more than this share."""
 HARMONICS = 3
@@ -68,16 +72,26 @@ class Settled:
     """What time on treatment beyond the horizon adds, if that is clear."""
     leaning: tuple[Estimate, ...]
     """With late harm that the data only leans towards, or without one that is not certain."""
-    spell: Estimate | None
+    episode: Estimate | None
     """The effect in a clear stretch of harm late in a hold."""
     with_jumps: Estimate | None = None
     """If a clear shape may be only jumps in the noise: the effect beside them."""
     with_neighbours: tuple[Estimate | None, ...] = ()
     """If there are any: the first answer, with the same shapes for each of them. None if that leaves none."""
+    wary: Estimate | None = None
+    """If it was asked for: the one answer that is not too hopeful, however an effect is taken back."""
+    stalls: Spikes | None = None
+    """With that: the `spikes` as a claim of a gain must count them."""
+    growing: Estimate | None = None
+    """With that, if the data leans towards late harm: the effect if that harm goes on growing."""
 
     @property
     def allowed(self) -> list[Estimate]:
-        return [*self.answers, *self.leaning, *filter(None, [self.spell])]
+        return [*self.answers, *self.leaning, *filter(None, [self.episode])]
+
+    @property
+    def warily_allowed(self) -> list[Estimate]:
+        return [self.wary, *self.allowed[len(self.answers) :]] if self.wary else self.allowed
 
 
 class Settling:
@@ -94,12 +108,17 @@ class Settling:
         may_ship: bool,
         final: bool,
         neighbours: Sequence[Neighbour] = (),
+        after_direct: bool = False,
+        grouped: bool = False,
     ) -> None:
         """`horizon` and `day` are in blocks.
 
         If the user `declared` the horizon, late shapes only test that, and do not enter the answer. Unless
         the short blocks show that treatment `acts` at all, a shape may be only releases at the holds' flips.
+        Holds that come `after_direct` pairs give a `wary` answer, and their late harm never convicts.
+        Nor does that of `grouped` holds, where an incident on one side looks the same.
         """
+        self._after_direct, self._grouped = after_direct, grouped
         self._fleet, self._requests, self._acts = fleet, load, acts
         self._horizon, self._day, self._declared = horizon, day, declared
         self._late_share = 1.0 if may_ship else EARLY_SHARE
@@ -109,7 +128,9 @@ class Settling:
         """Among the neighbours. See `neighbour_terms`."""
         own = [*self._early, *self._late, *self._steps]
         signal = self._signal(range(len(self._early), len(self._early) + len(self._late)))
-        return acting_and_rival(values, own, sorted(signal), self._nuisances(values, q), self._candidates)
+        nuisances = self._nuisances(values, q)
+        theirs, free = self._candidates, self._fleet.free
+        return acting_and_rival(values, own, sorted(signal), nuisances, theirs, self._after_direct, free)
 
     def settled(
         self,
@@ -134,16 +155,18 @@ class Settling:
         nuisances = [*self._nuisances(values, q), *(each[:blocks] for each in theirs or ())]
         # The vague wait is only ever one more answer. In the model, it would take the place of late harm.
         sharp = [each for at, each in enumerate(terms) if at != early[-1]]
-        heights = spike_heights(values, [*sharp, *nuisances], 2 * max(round(self._horizon / 3), 2) + 1)
-        values, spikes = values - heights, Spikes.of(heights, terms[_ARM], fleet.requests[:blocks])
+        free = None if fleet.free is None else fleet.free[:blocks]
+        heights = spike_heights(values, [*sharp, *nuisances], 2 * max(round(self._horizon / 3), 2) + 1, free)
+        spikes = Spikes.of(heights, terms[_ARM], fleet.requests[:blocks], self._after_direct)
+        values = values - fleet.across_quiet(heights)
 
         signal = self._signal(lates)
-        fit = SeriesFit(values, terms, nuisances, sorted(signal))
+        fit = SeriesFit(values, terms, nuisances, sorted(signal), free)
         model = _with_clear_shapes(fit, [_ARM, *shapes], early[:-1])
         found = list(self._late_harm(fit, model, lates, worse))
         clear = [each for each, is_clear in found if is_clear][:1]
         if (kept := {_SHORT, _SLOWEST, *clear, *model}) != signal:
-            fit = SeriesFit(values, terms, nuisances, sorted(kept))
+            fit = SeriesFit(values, terms, nuisances, sorted(kept), free)
         on_time, model, summed = model, [*model, *clear], [_ARM, *clear * (not self._declared)]
         jumpy = jumpy_flips(values, terms[_ARM], fleet.short[:blocks], nuisances, self._day)
         flips = np.isin(np.arange(blocks), jumpy[:, None] + np.arange(-JUMP_BLOCKS, JUMP_BLOCKS)) & (
@@ -153,6 +176,10 @@ class Settling:
         others = fit.sums_of_slopes([[*model, each] for each in early if each not in model], summed, flips)
         if not (steady and likeliest) or None in others:
             return None
+        wary = None
+        if self._after_direct:
+            hardest = fit.hardest_to_see(model, [each for each in early if each not in model])
+            wary = fit.sum_of_slopes([*model, *hardest], summed, flips)
         leaning = [
             fit.sum_of_slopes([*model, each], [_ARM, each])
             for each, _ in found
@@ -169,7 +196,7 @@ class Settling:
         with_neighbours = []
         if theirs is not None and whole:
             wider = self._with_faster_lags(model)
-            beside_all = SeriesFit(values, terms, [*nuisances, *self._like_ours(wider)], sorted(kept))
+            beside_all = SeriesFit(values, terms, [*nuisances, *self._like_ours(wider)], sorted(kept), free)
             effect = beside_all.sum_of_slopes(wider, summed, flips)
             with_neighbours = [effect and effect.plus(spikes.effect)]
         return Settled(
@@ -181,12 +208,26 @@ class Settling:
             fit.sum_of_slopes(on_time[:2], on_time[1:2]) if on_time[1:] else None,
             fit.sum_of_slopes(model, clear) if clear else None,
             tuple(filter(None, leaning)),
-            effect_in_a_spell(values + heights, known, nuisances, self._steps, worse, self._late_share)
+            effect_in_an_episode(
+                values + heights, known, nuisances, self._steps, worse, self._late_share, free
+            )
             if whole
             else None,
-            _beside_jumps(values, terms, nuisances, sorted(kept), model, summed, jumpy) if whole else None,
+            _beside_jumps(values, terms, nuisances, sorted(kept), model, summed, jumpy, free)
+            if whole
+            else None,
             tuple(with_neighbours),
+            wary,
+            Spikes.of_stalls(heights, terms[_ARM], fleet.requests[:blocks], worse) if wary else None,
+            self._growing(fit, on_time, lates[0]) if self._after_direct and found else None,
         )
+
+    def _growing(self, fit: SeriesFit, on_time: list[int], rise: int) -> Estimate | None:
+        further = (GROWS_FOR - 1) * self._horizon / (self._fleet.longest_stay - self._horizon) - 1
+        effect, slope = (fit.sum_of_slopes([*on_time, rise], each) for each in ([_ARM, rise], [rise]))
+        if not (effect and slope and further > 0):
+            return None
+        return Estimate(effect.value + further * slope.value, effect.se + further * slope.se, effect.df)
 
     def _at_the_flip_back(
         self, values: Floats, on_time: list[Floats], nuisances: list[Floats]
@@ -196,7 +237,7 @@ class Settling:
         last = fleet.by_stay(lambda stay: stay > fleet.longest_stay - max(self._horizon / 3, 1))
         terms = [*on_time, *self._steps[:-1], *(each - last for each in self._steps[-1:]), last]
         every = range(len(terms))
-        return SeriesFit(values, terms, nuisances, every).sum_of_slopes(every, [_ARM, every[-1]])
+        return SeriesFit(values, terms, nuisances, every, fleet.free).sum_of_slopes(every, [_ARM, every[-1]])
 
     def _signal(self, lates: range) -> set[int]:
         """A shape that was left in the residuals would pass for slow noise, and so hide itself."""
@@ -244,20 +285,24 @@ class Settling:
     def _early(self) -> list[Floats]:
         """The arm, the arm in short pairs, and then the shapes."""
         fleet = self._fleet
+        is_brief = fleet.free is not None and fleet.longest_stay < BRIEF_STAY * self._horizon
         return [
             fleet.treated,
             -fleet.arm_in_short_pairs,
-            *early_shapes(fleet.treated, fleet.by_stay, self._horizon),
+            *map(fleet.across_quiet, early_shapes(fleet.served, fleet.by_stay, self._horizon, is_brief)),
         ]
 
     @cached_property
     def _late(self) -> list[Floats]:
         fleet = self._fleet
-        return late_shapes(fleet.treated, fleet.by_stay, self._horizon, fleet.longest_stay, self._declared)
+        shapes = late_shapes(fleet.served, fleet.by_stay, self._horizon, fleet.longest_stay, self._declared)
+        return list(map(fleet.across_quiet, shapes))
 
     @cached_property
     def _may_convict(self) -> bool:
         """The fleet has settled since a stay that was nearly the longest, or no later look will come."""
+        if self._after_direct or self._grouped:
+            return False
         is_late = np.abs(self._late[-1]) > np.abs(self._late[-1]).max() / 2
         last = np.flatnonzero(is_late[:-1] & ~is_late[1:])
         return self._final or bool(last.size and len(is_late) - 1 - last[0] >= self._horizon)
@@ -283,21 +328,29 @@ class Settling:
         mix = [
             fleet.bridged(np.pad(each, (0, len(fleet.requests) - blocks), "edge"))[:blocks] for each in mix
         ]
-        return [fleet.short[:blocks], *load, *waves, *(arm * each for each in centred), *mix]
+        return [
+            fleet.short[:blocks],
+            *load,
+            *waves,
+            *(fleet.across_quiet(arm * each) for each in centred),
+            *mix,
+        ]
 
     @cached_property
     def _load(self) -> list[Floats]:
         """It explains weekends and other slow noise. If treatment moves it, it explains the effect too."""
         load = self._fleet.bridged(self._requests)
         load = load / load.mean()
-        fit = SeriesFit(load, [self._early[_ARM], self._early[_SLOWEST]], self._waves(load), (0, 1))
+        fit = SeriesFit(
+            load, [self._early[_ARM], self._early[_SLOWEST]], self._waves(load), (0, 1), self._fleet.free
+        )
         shift = fit.sum_of_slopes((0, 1), (0,))
         return [] if shift and abs(shift.value) > max(shift.half_width(LOAD_ERROR), LOAD_SHIFT) else [load]
 
     def _waves(self, series: Floats) -> list[Floats]:
         share = self._fleet.treated[: len(series)]
         left = series if self._day else series - np.polyval(np.polyfit(share, series, 1), share)
-        return daily_waves(left, self._day, MIN_DAYS)
+        return list(map(self._fleet.across_quiet, daily_waves(left, self._day, MIN_DAYS)))
 
 
 def _beside_jumps(
@@ -308,13 +361,14 @@ def _beside_jumps(
     model: list[int],
     summed: list[int],
     flips: Integers,
+    calm: Flags | None,
 ) -> Estimate | None:
     """With a free jump at each of the `flips`. None if there is none, or no shape that they could explain."""
     if not (model[1:] and len(flips)):
         return None
     jumps = [1.0 * (np.arange(len(values)) >= flip) for flip in flips[:MAX_JUMPS]]
     fit, free = (
-        SeriesFit(values, [*terms, *jumps], nuisances, signal),
+        SeriesFit(values, [*terms, *jumps], nuisances, signal, calm),
         range(len(terms), len(terms) + len(jumps)),
     )
     # Shapes that jumps can stand in for altogether leave only the short blocks' answer.

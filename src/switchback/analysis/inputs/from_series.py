@@ -13,6 +13,7 @@ import numpy as np
 from switchback.analysis.inputs.absences import Absences
 from switchback.analysis.inputs.bystanders import of_requests_alone
 from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.renamed import renamed_shares
 from switchback.analysis.inputs.table import Flags, Floats, Series, Table, Totals, ratio
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import Experiment
@@ -76,6 +77,11 @@ def as_made(
             # A ratio is also invalid for an interval that is in doubt, so its marker tells the two apart.
             blind = np.minimum(_invalid(found(rule.unmatched or rule.metric)), _invalid(own))
             series[rule.metric] = replace(series[rule.metric], blind=blind)
+    renamed = renamed_shares(panel, table.clusters, blocks) if experiment.series_rules else {}
+    for name, each in series.items():
+        if shares := [renamed[part] for part in each.metric.ratio or (name,) if part in renamed]:
+            blind = np.max(shares, axis=0) * (each.counts[..., KEPT].sum(axis=2) + _invalid(each))
+            series[name] = replace(each, blind=blind if each.blind is None else np.maximum(blind, each.blind))
     return series
 
 

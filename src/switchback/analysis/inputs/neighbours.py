@@ -8,34 +8,36 @@ import numpy as np
 
 from switchback.analysis.inputs.table import Floats, Integers, Neighbour
 from switchback.schedule.experiment import Experiment
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 
 MOST_ELSEWHERE = 16
 
 
-def overlapping(history: History, histories: Iterable[History]) -> tuple[History, ...]:
+def overlapping(
+    record: ExperimentRecord, records: Iterable[ExperimentRecord]
+) -> tuple[ExperimentRecord, ...]:
     """Those that share some time with it. The answer stays equal while their horizons move.
 
     On other clusters only holds can pass for ours, and most of all those of experiments that began with it.
     """
-    clusters, start_us = history.clusters(), history.experiment.start_us
-    near, elsewhere = list[History](), list[History]()
-    for other in sorted(histories, key=lambda each: each.name):
-        overlaps = other.experiment.start_us < history.end_us and start_us < other.end_us
-        if overlaps and other.name != history.name:
+    clusters, start_us = record.clusters(), record.experiment.start_us
+    near, elsewhere = list[ExperimentRecord](), list[ExperimentRecord]()
+    for other in sorted(records, key=lambda each: each.name):
+        overlaps = other.experiment.start_us < record.end_us and start_us < other.end_us
+        if overlaps and other.name != record.name:
             (near if clusters & other.clusters() else elsewhere).append(other)
     elsewhere.sort(key=lambda each: abs(each.experiment.start_us - start_us))
-    if elsewhere and _has_holds(history):
+    if elsewhere and _has_holds(record):
         near += islice(filter(_has_holds, elsewhere), MOST_ELSEWHERE)
     return tuple(msgspec.structs.replace(other, horizon=other.blocks) for other in near)
 
 
-def _has_holds(history: History) -> bool:
-    return any(next(version.experiment.design.rounds(), None) for version in history.versions)
+def _has_holds(record: ExperimentRecord) -> bool:
+    return any(next(version.experiment.design.rounds(), None) for version in record.versions)
 
 
 def neighbours_in(
-    grid: Experiment, blocks: range, traffic: Mapping[str, float], others: Iterable[History]
+    grid: Experiment, blocks: range, traffic: Mapping[str, float], others: Iterable[ExperimentRecord]
 ) -> Iterator[Neighbour]:
     """`traffic` has each cluster's requests.
 
@@ -56,7 +58,7 @@ def neighbours_in(
             yield Neighbour(other.name, treated, lead, elsewhere)
 
 
-def _treated(other: History, traffic: Mapping[str, float], windows_us: Integers) -> Iterable[Floats]:
+def _treated(other: ExperimentRecord, traffic: Mapping[str, float], windows_us: Integers) -> Iterable[Floats]:
     """For each of its treatments, the share of the traffic that had it between each start and end."""
     grid, total, by_settings = other.experiment, sum(traffic.values()), dict[bytes, Floats]()
     end_us = min(each for each in (other.end_us, other.halted_us, other.stopped_us) if each is not None)

@@ -2,7 +2,7 @@
 
 from bisect import bisect
 
-from switchback.ledger.seal import CACHE_UNCONFIRMED, Doubt, Seal
+from switchback.ledger.seal import CACHE_UNCONFIRMED, Seal, UnconfirmedSpan
 from switchback.schedule.plan import KEPT
 from switchback.spans import Span, common, length, union
 
@@ -23,7 +23,7 @@ def between_like_readings(seal: Seal) -> int:
     """Those that were excluded only since somebody wrote a target between two readings of its arm."""
     writes = sorted((e.target, e.to_us, e.from_us) for e in seal.causes if e.cause == "other_write")
 
-    def is_explained(doubt: Doubt) -> bool:
+    def is_explained(doubt: UnconfirmedSpan) -> bool:
         first, last = (bisect(writes, (doubt.cache, at_us)) for at_us in (doubt.from_us, doubt.to_us))
         own = [
             (from_us, to_us) for target, to_us, from_us in writes[first : last + 1] if target == doubt.cache
@@ -33,7 +33,7 @@ def between_like_readings(seal: Seal) -> int:
     return _excluded_only_by(seal, list(filter(is_explained, seal.doubts))) if writes else 0
 
 
-def _excluded_only_by(seal: Seal, doubts: list[Doubt]) -> int:
+def _excluded_only_by(seal: Seal, doubts: list[UnconfirmedSpan]) -> int:
     """By their share of the time in doubt."""
     if not doubts:
         return 0

@@ -30,6 +30,7 @@ from switchback.analysis.inputs.table import Floats, Integers, Series, Totals
 from switchback.ledger.seal import Seal
 from switchback.schedule.experiment import Metric
 from switchback.spans import Spans
+from switchback.wire.series import NameUse
 
 _DIGEST_WORDS = 4
 _TALLY_FIELDS = len(Tallies._fields)
@@ -118,9 +119,9 @@ class Panel:
 
         clusters, blocks, values = part.rows.arrays(SEAL_FIELDS)
         tallies = Tallies(*values[:_TALLY_FIELDS])
-        texts = tallies.cause, tallies.applied, tallies.units, tallies.driven
-        cause, applied, units, driven = (cause_of[each.astype(np.int64)] for each in texts)
-        tallies = tallies._replace(cause=cause, applied=applied, units=units, driven=driven)
+        texts = tallies.cause, tallies.applied, tallies.units, tallies.names, tallies.driven
+        cause, applied, units, names, driven = (cause_of[each.astype(np.int64)] for each in texts)
+        tallies = tallies._replace(cause=cause, applied=applied, units=units, names=names, driven=driven)
         put(self._sealed, clusters, blocks, True)
         put(
             self._digests,
@@ -184,6 +185,13 @@ class Panel:
     ) -> list[tuple[list[list[str]], NDArray[np.bool_]]]:
         """Each value of `Seal.units`, and where it stands."""
         return self._decoded(self.tallies(clusters, blocks).units, "[]")
+
+    def names(self, clusters: Sequence[str], blocks: range) -> tuple[list[list[NameUse]], Integers]:
+        """Each value of `Seal.names`, and by cluster and block, which of them stands there."""
+        numbers, texts = self.tallies(clusters, blocks).names.astype(np.int64), list(self._causes)
+        used, places = np.unique(numbers, return_inverse=True)
+        told = [msgspec.json.decode(texts[each] or "[]", type=list[NameUse]) for each in used]
+        return told, places.reshape(numbers.shape)
 
     def _decoded(self, numbers: Floats, unsealed: str) -> list[tuple[Any, NDArray[np.bool_]]]:
         used, texts = np.flatnonzero(np.bincount(numbers.astype(np.int64).ravel())), list(self._causes)

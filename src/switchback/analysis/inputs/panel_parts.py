@@ -14,16 +14,17 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from switchback import formats
 from switchback.analysis.estimates.quantiles import pair_scales
 from switchback.analysis.inputs.absences import Absences, absences_of
 from switchback.analysis.inputs.other_writers import between_like_readings, overwritten
 from switchback.analysis.inputs.table import Floats, Histograms, Integers, ran_its_arm
 from switchback.analysis.verdicts.suspicion import as_scheduled
-from switchback.ledger.seal import CACHE_UNCONFIRMED, Doubt, ExcludedSummary, MetricSummary, Seal
+from switchback.ledger.seal import CACHE_UNCONFIRMED, ExcludedSummary, MetricSummary, Seal, UnconfirmedSpan
 from switchback.schedule.plan import KEPT
 from switchback.wire.stamp import Arm, Status
 
-FORMAT = 12
+FORMAT = formats.PANEL_PART
 """Servers store parts, so a release that derives anything else from a seal must raise this."""
 
 SLICES_USED = KEPT.stop
@@ -68,8 +69,9 @@ class Tallies(NamedTuple):
     """Numbers the main cause of exclusion."""
     applied: Floats
     units: Floats
+    names: Floats
     driven: Floats
-    """These three number the seal's fields of those names, as JSON, among the same texts."""
+    """These four number the seal's fields of those names, as JSON, among the same texts."""
     suspended: Floats
     """With the washout. Every other number takes them to be confirmed."""
     mixed: Floats
@@ -235,7 +237,8 @@ class PartBuilder:
         excluded = sum(by_reason.values())
         off_arm = excluded if seal.plan.arm == Arm.TREATMENT else sum(by_reason.get(why, 0) for why in _STUCK)
         off_arm -= 0 if suspended else _unplaced(seal)
-        fields = (msgspec.json.encode(each).decode() for each in (seal.applied, seal.units, seal.driven))
+        numbered = seal.applied, seal.units, seal.names, seal.driven
+        fields = (msgspec.json.encode(each).decode() for each in numbered)
         texts = [
             self._causes.setdefault(each, len(self._causes)) for each in (_exclusion_cause(seal), *fields)
         ]
@@ -303,7 +306,7 @@ def _unwatched_apps(seal: Seal) -> int:
     return max(streams - sources - seal.unlisted * bool(sources), 0)
 
 
-def _kept_doubts(seal: Seal) -> list[Doubt]:
+def _kept_doubts(seal: Seal) -> list[UnconfirmedSpan]:
     plan, doubts = seal.plan, (*seal.doubts, *seal.shard_doubts)
     from_us, to_us = plan.start_us + plan.washout_us, plan.end_us - plan.guard_us
     return [each for each in doubts if each.from_us < to_us and each.to_us > from_us]

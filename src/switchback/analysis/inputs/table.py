@@ -9,8 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from switchback.analysis.report import MIN_PAIRS
-from switchback.schedule.assignment import DEFAULT_HOLD_US, Design, arms, on_fleet_toss
+from switchback.schedule.assignment import DEFAULT_HOLD_US, SHORTEST_RUN, Design, arms, on_fleet_toss
 from switchback.schedule.experiment import MINUTE_US, Metric
+from switchback.spans import Spans, union
 
 Floats = NDArray[np.floating[Any]]
 Flags = NDArray[np.bool_]
@@ -41,6 +42,10 @@ class Round:
     hold: int
     shorter_by: int = 0
     """Its second hold, than its first."""
+    first_arm: int | None = None
+    """If it is known before it begins."""
+    gap: int = 0
+    """The blocks between its holds, of which some are quiet."""
 
     @property
     def holds(self) -> tuple[int, int]:
@@ -48,7 +53,7 @@ class Round:
 
     @property
     def blocks(self) -> slice:
-        return slice(self.start, self.start + sum(self.holds))
+        return slice(self.start, self.start + sum(self.holds) + self.gap)
 
 
 @dataclass(frozen=True)
@@ -64,6 +69,12 @@ class Schedule:
     """For a file: what makes its arms look as if no coin decided them, though a rare run of luck could."""
     sides: Arms | None = None
     """By cluster and block, if the fleet ran as two halves on opposite arms: 1 for one, -1 for the other."""
+    opening: int = 0
+    """So many first pairs run clusters on opposite arms, for the direct effect. Some may be to come."""
+    grouped: bool = False
+    """The halves are the user's groups. The pairs that they ran together only test that word."""
+    quiet: Spans = ()
+    """Blocks that no toss put on control, so they have NO_ARM and measure nothing. Some may be to come."""
 
     @classmethod
     def of(cls, design: Design, blocks: range | None = None) -> "Schedule":
@@ -71,6 +82,8 @@ class Schedule:
         blocks = range(design.blocks) if blocks is None else blocks
         rows = b"".join(arms(design, cluster, blocks.start, len(blocks)) for cluster in design.weights)
         grid = np.frombuffer(rows, np.int8).reshape(len(design.weights), len(blocks))
+        if quiet := counted_from(blocks.start, design.quiet):
+            grid = np.where(_outside(quiet, len(blocks)), grid, NO_ARM).astype(np.int8)
         matches = np.array([design.match_of[cluster] for cluster in design.weights])
         rounds = (each for each in design.rounds(blocks.start) if each.start >= blocks.start)
         sides = np.array([1 - 2 * (cluster in design.second_half) for cluster in design.weights], np.int8)
@@ -78,9 +91,30 @@ class Schedule:
             arms=grid,
             matches=matches[:, None] * ~np.array(on_fleet_toss(design, blocks.start, blocks.stop), bool),
             paired=design.coin != "independent",
-            rounds=tuple(Round(at - blocks.start, hold, hold - second) for _, at, hold, second in rounds),
+            rounds=tuple(
+                Round(
+                    each.start - blocks.start,
+                    each.hold,
+                    each.hold - each.second_hold,
+                    design.first_arm(each),
+                    each.gap,
+                )
+                for each in rounds
+            ),
             sides=np.broadcast_to(sides[:, None], grid.shape) if design.second_half else None,
+            grouped=bool(design.groups),
+            opening=design.opening_pairs * (blocks.start == design.ramp_block),
+            quiet=quiet,
         )
+
+    @cached_property
+    def free(self) -> Flags:
+        """By block: it is not quiet."""
+        return self.free_of(self.arms.shape[1])
+
+    def free_of(self, blocks: int) -> Flags:
+        """The same for so many, sealed or not."""
+        return _outside(self.quiet, blocks)
 
     @cached_property
     def short(self) -> Flags:
@@ -94,13 +128,20 @@ class Schedule:
     @cached_property
     def only_together(self) -> bool:
         """Whether so many short pairs were run together that they alone give the effect."""
-        pairs = self.short.any(axis=0)
-        return self.paired and (pairs & self.together).sum() >= max(MIN_PAIRS, MOST_PAIRS * pairs.sum())
+        pairs = np.asarray(self.short.any(axis=0))
+        enough = max(MIN_PAIRS, MOST_PAIRS * pairs[self.opening :].sum())
+        return self.paired and not self.grouped and (pairs & self.together).sum() >= enough
 
     @cached_property
     def compared(self) -> Flags:
         """By cluster and pair: the short pairs that give the effect."""
+        if self.grouped:
+            return self.short & ~self.together
         return self.short & self.together if self.only_together else self.short
+
+    def where_together(self) -> "Schedule":
+        """With only the pairs that the whole fleet ran on one arm."""
+        return Schedule(np.where(self.together.repeat(2), self.arms, NO_ARM).astype(np.int8), self.matches)
 
     def where_begun(self, by_arm: Sequence[Floats]) -> Floats:
         """Takes totals of requests by the arm that began them, and by the later block in which they ended.
@@ -129,7 +170,8 @@ class Schedule:
         first = np.tile(np.arange(blocks) // 2 * 2 if self.paired else np.arange(blocks), (len(self.arms), 1))
         for each in self.rounds:
             held = ~self.short.repeat(2, axis=1)[:, each.blocks]
-            parts = np.concatenate([np.arange(hold) * HOLD_PARTS // hold for hold in each.holds])
+            early, late = (np.arange(hold) * HOLD_PARTS // hold for hold in each.holds)
+            parts = np.concatenate([early, np.zeros(each.gap, np.int64), late])
             parts = parts[: held.shape[1]] * (not self.matches[:, each.blocks].any())
             first[:, each.blocks] = np.where(held, max(each.start, 0) + parts, first[:, each.blocks])
         return np.asarray(self.matches * blocks + first, np.int64)
@@ -302,13 +344,15 @@ class Table:
     suspended_pairs: frozenset[int] = frozenset()
     """These are left out, as if they had been set aside. Pair g is the experiment's blocks 2g and 2g + 1."""
     kept: Flags | None = None
-    """By block: it is in none of those pairs, and was not set aside. In others, no data is no silence."""
+    """By block: it is in none of those pairs, nor quiet or set aside. In others, no data is no silence."""
     first_block: int = 0
     block_us: int | None = None
     washout_us: int | None = None
     settles_within_us: int | None = None
     """The user's word that a flip has had all its effect after this long."""
     planned_pairs: int | None = None
+    first_planned_pairs: int | None = None
+    """The same before any numbers could be seen, and so before any halt or later edit."""
     neighbours: tuple[Neighbour, ...] = ()
     unhealed: tuple[str, ...] = ()
     """Each harm that began under treatment and outlasted its suspension, as a clause."""
@@ -326,6 +370,18 @@ class Table:
         """A run that was extended goes on past its planned end."""
         goes_on = self.stage == "running" or self.pairs < (self.planned_pairs or 0)
         return goes_on and not self.halted
+
+    @property
+    def blind_pairs(self) -> int:
+        """The length over which the run spends its error."""
+        return self.first_planned_pairs or self.planned_pairs or self.pairs
+
+    @property
+    def rests_on_direct(self) -> bool:
+        """Its holds need only show that the direct effect lasts. See `verdicts.lasting`."""
+        length_us = 2 * (self.blind_pairs + 1) * (self.block_us or ASSUMED_BLOCK_US)
+        has_time = length_us >= SHORTEST_RUN * DEFAULT_HOLD_US
+        return bool(self.schedule.opening) and self.settles_within_us is None and has_time
 
     @property
     def doubt(self) -> Literal["suspect", "failed"]:
@@ -368,6 +424,15 @@ class Table:
         """Each one's name, and its treated share in just the run's blocks."""
         return [(each.name, each.treated[each.lead : each.lead + 2 * self.pairs]) for each in self.neighbours]
 
+    def without_quiet(self) -> "Table":
+        """For a table that was made from counts and sums alone."""
+        if not self.schedule.quiet:
+            return self
+        free = self.schedule.free
+        return replace(
+            self, series={name: each.only_in(free) for name, each in self.series.items()}, kept=free
+        )
+
     def first(self, pairs: int) -> "Table":
         """As it stood when this many pairs were sealed."""
         if pairs >= self.pairs:
@@ -408,6 +473,18 @@ class Table:
             kept=None if self.kept is None else self.kept[: 2 * pairs],
             planned_pairs=self.planned_pairs or self.pairs,
         )
+
+
+def _outside(spans: Spans, blocks: int) -> Flags:
+    flags = np.ones(blocks, bool)
+    for first, end in spans:
+        flags[first:end] = False
+    return flags
+
+
+def counted_from(first_block: int, spans: Spans) -> Spans:
+    """Without what comes before it."""
+    return union((max(first - first_block, 0), end - first_block) for first, end in spans)
 
 
 def harm_base(control: float, ceiling: float | None) -> float:

@@ -6,7 +6,7 @@ from decimal import Decimal
 
 from msgspec.structs import replace
 
-from switchback.analysis.report import LabelEffect, MetricResult
+from switchback.analysis.report import Interval, LabelEffect, MetricResult
 
 
 def amount(value: float, unit: str = "", digits: int = 3) -> str:
@@ -27,9 +27,18 @@ def size_of(row: MetricResult, value: float) -> str:
 def as_shown(row: MetricResult) -> MetricResult:
     """A guardrail's good end is the one that must prove harm. Its bad end is the bound on a launch."""
     if row.guard in (None, "harmed") or row.low is None or row.launch.low is None:
-        return row
+        return _possible(row)
     worst = {"high": row.launch.high} if row.better == "lower" else {"low": row.launch.low}
-    return row.showing(replace(row.interval, **worst))
+    return _possible(row.showing(replace(row.interval, **worst)))
+
+
+def _possible(row: MetricResult) -> MetricResult:
+    """A rate cannot fall below none of the trials, or rise above all of them."""
+    if not row.is_share or row.control is None or row.effect is None or row.low is None or row.high is None:
+        return row
+    low = max(row.low, min(0 - row.control, row.effect))
+    high = min(row.high, max(1 - row.control, row.effect))
+    return row if (low, high) == (row.low, row.high) else row.showing(Interval(row.effect, low, high))
 
 
 def most_harm(row: MetricResult) -> str:

@@ -50,9 +50,11 @@ OF_THE_RUN = (
     "hangs",
     "hang_ups",
     "absent_series",
+    "queries",
     "unhealed",
     "shared",
     "untested",
+    "quiet",
     "rare_harm",
 )
 OF_THE_METRIC = (

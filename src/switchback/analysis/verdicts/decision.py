@@ -9,8 +9,9 @@ from switchback.analysis.checks.data_loss import BOUND_CHECKS, FLEET_CHECKS, Dat
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Look
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import ABANDONED, Table
-from switchback.analysis.report import ALL_LEFT_OUT, SHIPPABLE, MetricResult, Results
+from switchback.analysis.report import ALL_LEFT_OUT, ALL_QUIET, SHIPPABLE, MetricResult, Results
 from switchback.analysis.verdicts.checklist import OF_STATUS, PASSED, Case, could_not_see, decide
+from switchback.analysis.verdicts.direct import direct_effect, still_testing
 from switchback.analysis.verdicts.forecast import needed_pairs, remedy_for, waiting_steps
 from switchback.analysis.verdicts.guardrails import as_guardrail, conclude
 from switchback.analysis.verdicts.losses import unless_explained
@@ -105,6 +106,8 @@ def case_of(table: Table, of_file: bool = False) -> Case:
         needed_us=needed * 2 * table.block_us if needed and table.block_us else None,
         covers_us=covers_us,
         longest_hold_left_us=table.longest_hold_left_us,
+        direct=direct_effect(measure),
+        still_testing=still_testing(table),
         metrics=(primary, *guardrails),
     )
     case = Case(results, conclusion, {})
@@ -156,10 +159,15 @@ def _metric(
                     f"Run `switchback create --check FILE`. It shows what the selector of {name} reads, or "
                     "why agents do not count that, as when two jobs scrape one process."
                 )
+            elif metric.query:
+                step = (
+                    f"Run `switchback create --check FILE`. It shows what {metric.query} answers for {name}."
+                )
             elif name == ABANDONED and measure.invalid.any():
                 step = "Make the middleware the outermost layer of the ASGI app, so that it sees a hang-up."
             blank = replace(blank, next_steps=(step,))
-        reasons = (few, ALL_LEFT_OUT) if _all_left_out(measure.table) else (few,)
+        why = ALL_LEFT_OUT if measure.table.schedule.free.any() else ALL_QUIET
+        reasons = (few, why) if _all_left_out(measure.table) else (few,)
         mean = concluded(replace(blank, checks=trust.checks, reasons=reasons), trust.checks)
     rows: dict[float | None, MetricResult] = {}
     if first is not None:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from switchback.analysis.report import SHIPPABLE, Verdict
 from switchback.analysis.verdicts.checklist import PASSED, Case, Finding
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.schedule.versions import History, Version
+from switchback.schedule.versions import ExperimentRecord, Version
 
 _WORST_FIRST: tuple[Verdict, ...] = ("harmful", "worse", "withheld", "undecided", "no_difference", "better")
 _NAMED = 3
@@ -28,9 +28,10 @@ def _edit_notes(seen: list[Version]) -> tuple[str, ...]:
 
 
 def earlier_definitions(seen: list[Version]) -> list[Experiment]:
+    """Without the metrics that only report, so that to remove one of those cuts no block off."""
     experiments = [version.experiment for version in seen]
     earlier = {
-        (tuple(before.metrics.items()), before.settles_within_us): before
+        (tuple(before.metrics.items()), before.settles_within_us): replace(before, reported={})
         for before, after in pairwise(experiments)
         if any(_changes_of_rule(before, after))
     }
@@ -59,14 +60,14 @@ def check_earlier_looks(case: Case, stood: Iterable[tuple[Version, Verdict]]) ->
     return _turned(case, worst, reason)
 
 
-def check_settings(case: Case, history: History) -> Finding:
+def check_settings(case: Case, record: ExperimentRecord) -> Finding:
     """The numbers lag an edit of the arms, and the harm watch does not."""
-    latest, seals = history.experiment, case.numbers.seals
-    if not seals or history.version_at(seals.last_block).experiment.settings_key == latest.settings_key:
+    latest, seals = record.experiment, case.numbers.seals
+    if not seals or record.version_at(seals.last_block).experiment.settings_key == latest.settings_key:
         return PASSED
-    found_us = [one.from_us for one in history.suspensions if one.suspect or one.until_us is None]
-    found_us += [history.halted_us] if history.trip and history.halted_us and not found_us else []
-    harmed = found_us and history.version_at(latest.block_at(found_us[-1])).experiment
+    found_us = [one.from_us for one in record.suspensions if one.suspect or one.until_us is None]
+    found_us += [record.halted_us] if record.trip and record.halted_us and not found_us else []
+    harmed = found_us and record.version_at(latest.block_at(found_us[-1])).experiment
     if harmed and harmed.settings_key == latest.settings_key:
         remark = "The harm came under the new settings. Any numbers are from those before the last edit."
         return Finding(remark=remark)
@@ -75,7 +76,9 @@ def check_settings(case: Case, history: History) -> Finding:
 
 def could_flatter(before: Experiment, after: Experiment) -> bool:
     metrics = after.metrics | {
-        name: replace(new, margin=old.margin, margin_percent=old.margin_percent)
+        name: replace(
+            new, margin=old.margin, margin_percent=old.margin_percent, quantile_margins=old.quantile_margins
+        )
         for name, old in before.metrics.items()
         if (new := after.metrics.get(name)) and _is_tighter(old, new)
     }
@@ -83,20 +86,36 @@ def could_flatter(before: Experiment, after: Experiment) -> bool:
 
 
 def _is_tighter(old: Metric, new: Metric) -> bool:
-    margins = (old.margin, new.margin), (old.margin_percent, new.margin_percent)
-    return any(first is not None and second is not None and second <= first for first, second in margins)
+    """Every margin that differs has shrunk."""
+    return all(
+        any(
+            first is not None and second is not None and second <= first
+            for first, second in zip(before, after, strict=True)
+        )
+        for before, after in _changed_margins(old, new)
+    )
+
+
+def _changed_margins(old: Metric, new: Metric) -> list[list[tuple[float | None, float | None]]]:
+    """Of the mean, and of each quantile that both have."""
+    statistics = (
+        (old.of_quantile(q), new.of_quantile(q)) for q in (None, *{*old.quantiles} & {*new.quantiles})
+    )
+    pairs = ([(each.margin, each.margin_percent) for each in both] for both in statistics)
+    return [pair for pair in pairs if pair[0] != pair[1]]
 
 
 def _cuts_off(before: Experiment, after: Experiment) -> bool:
     """Whether the blocks after this edit no longer measure all that those before it did, or measure more."""
     made = [{name: _made_of(metric) for name, metric in each.metrics.items()} for each in (before, after)]
-    return before.weights.keys() != after.weights.keys() or not made[0].items() <= made[1].items()
+    has_other_reach = before.weights.keys() != after.weights.keys() or before.quiet != after.quiet
+    return has_other_reach or not made[0].items() <= made[1].items()
 
 
 def _made_of(metric: Metric) -> tuple[object, ...]:
     in_buckets = bool(metric.series and metric.quantiles)
     reading = metric.scale, metric.series_unit, metric.gauge, metric.counter
-    return metric.ratio, metric.series, metric.per, reading, in_buckets
+    return metric.ratio, metric.series, metric.query, metric.per, reading, in_buckets
 
 
 def _turned(case: Case, worst: Verdict, reason: str, notes: tuple[str, ...] = ()) -> Finding:
@@ -107,6 +126,8 @@ def _turned(case: Case, worst: Verdict, reason: str, notes: tuple[str, ...] = ()
 
 def _changes(before: Experiment, after: Experiment) -> Iterator[str]:
     yield from _changes_of_rule(before, after)
+    if before.quiet != after.quiet:
+        yield "changed `quiet`"
     old, new = before.weights.keys(), after.weights.keys()
     for verb, names in (("removed", sorted(old - new)), ("added", sorted(new - old))):
         if len(names) > _NAMED:
@@ -128,7 +149,7 @@ def _changes_of_rule(before: Experiment, after: Experiment) -> Iterator[str]:
 def _metric_changes(old: Metric, new: Metric) -> Iterator[str]:
     if old.better != new.better:
         yield f"made {new.better} better for"
-    if (old.margin, old.margin_percent) != (new.margin, new.margin_percent):
+    if _changed_margins(old, new):
         yield "changed the margin of"
     if old.better == new.better and old.rate_unit != new.rate_unit:
         yield "changed the unit of"

@@ -8,7 +8,7 @@ from switchback.analysis.report import DO_NOT_SHIP, HALT, Results
 from switchback.analysis.verdicts.checklist import PASSED, Case, Finding
 from switchback.analysis.verdicts.headline import cause_of, change_of
 from switchback.analysis.verdicts.losses import calls_for_halt, withheld_loss
-from switchback.schedule.versions import HaltingVerdict, History
+from switchback.schedule.versions import ExperimentRecord, HaltingVerdict
 
 
 def halting_verdict(found: Results) -> HaltingVerdict | None:
@@ -27,8 +27,8 @@ def halting_verdict(found: Results) -> HaltingVerdict | None:
     )
 
 
-def check_stored_halt(case: Case, history: History) -> Finding:
-    if (halting := history.halting_verdict) is None:
+def check_stored_halt(case: Case, record: ExperimentRecord) -> Finding:
+    if (halting := record.halting_verdict) is None:
         return PASSED
     ground = "loss" if halting.withheld else "verdict"
     reason = f"The experiment halted itself on this {ground}, from the blocks before {halting.end_block:,}."

@@ -20,7 +20,7 @@ from switchback.analysis.report import SHIPPABLE
 from switchback.analysis.verdicts.amounts import first_of
 from switchback.analysis.verdicts.checklist import PASSED, Case, Finding
 from switchback.analysis.verdicts.set_aside import described
-from switchback.schedule.versions import Gap, History
+from switchback.schedule.versions import ExperimentRecord, Gap
 from switchback.spans import Spans, union
 
 _AGAINST = ("harmful", "worse")
@@ -30,20 +30,20 @@ class Reading(NamedTuple):
     """What to judge a run from."""
 
     panel: Panel
-    history: History
+    record: ExperimentRecord
     aside: Collection[int]
     """The pairs to leave out."""
 
 
-def lost_in_pairs(history: History, cluster: str) -> Spans:
+def lost_in_pairs(record: ExperimentRecord, cluster: str) -> Spans:
     """The blocks of each pair that a gap touches there."""
-    return union((first // 2 * 2, end + end % 2) for first, end in history.gaps_in(cluster))
+    return union((first // 2 * 2, end + end % 2) for first, end in record.gaps_in(cluster))
 
 
-def readings(panel: Panel, history: History, aside: Collection[int]) -> list[Reading]:
+def readings(panel: Panel, record: ExperimentRecord, aside: Collection[int]) -> list[Reading]:
     """Without the pairs that any cluster lost. Then, if that drops any seals, with all that are sealed."""
-    first = Reading(panel, history, {*aside, *history.lost_pairs()})
-    whole = _to_the_last_seal(panel, history)
+    first = Reading(panel, record, {*aside, *record.lost_pairs()})
+    whole = _to_the_last_seal(panel, record)
     lost = {cluster: lost_in_pairs(whole, cluster) for cluster in whole.clusters()} if whole.gaps else {}
 
     def is_lost_everywhere(block: int) -> bool:
@@ -57,27 +57,30 @@ def readings(panel: Panel, history: History, aside: Collection[int]) -> list[Rea
     return [first, Reading(panel.without(lost), whole, {*aside, *everywhere})]
 
 
-def _to_the_last_seal(panel: Panel, history: History) -> History:
+def _to_the_last_seal(panel: Panel, record: ExperimentRecord) -> ExperimentRecord:
     """A restore ends a run at its first lost block, though other clusters may have sealed far more."""
-    if not ((loss := history.loss) and loss.first_blocks):
-        return history
-    grid = history.experiment
-    served = range(max(min(history.blocks, grid.block_at(loss.halted_us or loss.restored_us)), 0))
-    sealed = np.flatnonzero(panel.sealed(sorted(history.clusters()), served).any(axis=0))
+    if not ((loss := record.loss) and loss.first_blocks):
+        return record
+    grid = record.experiment
+    served = range(max(min(record.blocks, grid.block_at(loss.halted_us or loss.restored_us)), 0))
+    sealed = np.flatnonzero(panel.sealed(sorted(record.clusters()), served).any(axis=0))
     end = (int(sealed.max(initial=-1)) + 1) // 2 * 2
     if not (firsts := {cluster: first for cluster, first in loss.first_blocks.items() if first < end}):
-        return history
+        return record
     gap = Gap(cause="restore", first_blocks=firsts, end_block=end, created_us=loss.restored_us, author="")
-    return replace(history, halted_us=grid.start_of(end), gaps=(*history.gaps, gap))
+    return replace(record, halted_us=grid.start_of(end), gaps=(*record.gaps, gap))
 
 
 def weigh_losses(
-    panel: Panel, history: History, judge: Callable[[Reading], tuple[Case, Table]], aside: Collection[int]
+    panel: Panel,
+    record: ExperimentRecord,
+    judge: Callable[[Reading], tuple[Case, Table]],
+    aside: Collection[int],
 ) -> tuple[Case, Table]:
     """The numbers to judge, with their check, and the table without any lost pair."""
-    used, *others = readings(panel, history, aside)
+    used, *others = readings(panel, record, aside)
     found, table = judge(used)
-    if not (remark := _what_was_lost(history, _blocks(found))):
+    if not (remark := _what_was_lost(record, _blocks(found))):
         return found.checked(lost_pairs=PASSED), table
     notes, objection = ["`switchback blocks` names the lost blocks."], None
     for reading in others:
@@ -99,17 +102,17 @@ def _blocks(case: Case) -> range:
     return range(seals.first_block, seals.last_block + 1) if seals else range(0)
 
 
-def _what_was_lost(history: History, blocks: range) -> str:
+def _what_was_lost(record: ExperimentRecord, blocks: range) -> str:
     sentences = []
-    if pairs := sum(2 * pair in blocks for pair in history.lost_pairs()):
+    if pairs := sum(2 * pair in blocks for pair in record.lost_pairs()):
         clusters = (
             cluster
-            for cluster in history.clusters()
-            if any(first < blocks.stop and blocks.start < end for first, end in history.gaps_in(cluster))
+            for cluster in record.clusters()
+            if any(first < blocks.stop and blocks.start < end for first, end in record.gaps_in(cluster))
         )
         names = first_of(sorted(clusters))
         sentences.append(f"The servers lost blocks of {names} in {pairs:,} of {len(blocks) // 2:,} pairs.")
-    if history.loss and (firsts := history.loss.first_blocks):
+    if record.loss and (firsts := record.loss.first_blocks):
         sentences.append(
             f"A restore lost blocks of {first_of(sorted(firsts))}, from block {min(firsts.values()):,} on."
         )

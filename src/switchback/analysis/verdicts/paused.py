@@ -4,7 +4,7 @@ Paused requests are suspended ones, so `suspended` sees to it that no incident i
 But harm that a pause prevented is in no number, and people pause when things are bad. So:
 
 1. A verdict for shipping says for how long it could not see.
-2. A few spells without treatment pass for incidents. Pauses that overlap make one spell.
+2. A few episodes without treatment pass for incidents. Pauses that overlap make one episode.
 3. Nothing ships if more than a few began under treatment, as they would if it were their cause.
 4. Nor does it if there are more than a few in all, and they cover much of the run.
 5. Nor if any cluster was paused for most of the run. A launch would reach that cluster too, however small.
@@ -18,32 +18,32 @@ from switchback.schedule.durations import format_duration
 from switchback.schedule.grants import Schedule
 from switchback.schedule.pause_costs import pause_notes, takes_treatment
 from switchback.schedule.pauses import Pause
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.spans import Span, Spans, common, length, union
 
-FEW_SPELLS = 3
+FEW_EPISODES = 3
 """As many as can be set aside."""
-ONE_SPELL_IN_US = 4 * 24 * 3600 * SECOND_US
+ONE_EPISODE_IN_US = 4 * 24 * 3600 * SECOND_US
 """What counts as few in a longer run."""
 MOST_PAUSED = 0.05
 
 
-def check_pauses(found: Results, history: History) -> Finding:
-    if not (pauses := [each for each in history.pauses if not each.is_restore]):
+def check_pauses(found: Results, record: ExperimentRecord) -> Finding:
+    if not (pauses := [each for each in record.pauses if not each.is_restore]):
         return PASSED
-    grid, seals, schedule = history.experiment, found.seals, Schedule(history)
+    grid, seals, schedule = record.experiment, found.seals, Schedule(record)
     judged = (grid.start_of(seals.first_block), grid.start_of(seals.last_block + 1)) if seals else (0, 0)
     taking = [each for each in pauses if takes_treatment(schedule, each, judged)]
-    spells = _spells(taking, judged)
-    begun = sum(any(takes_treatment(schedule, each, (us, us + 1)) for each in taking) for us, _ in spells)
-    judged_us, paused = judged[1] - judged[0], format_duration(-(-length(spells) // SECOND_US) * SECOND_US)
-    few = max(FEW_SPELLS, judged_us // ONE_SPELL_IN_US)
+    episodes = _episodes(taking, judged)
+    begun = sum(any(takes_treatment(schedule, each, (us, us + 1)) for each in taking) for us, _ in episodes)
+    judged_us, paused = judged[1] - judged[0], format_duration(-(-length(episodes) // SECOND_US) * SECOND_US)
+    few = max(FEW_EPISODES, judged_us // ONE_EPISODE_IN_US)
     remark = "It is paused now." * (found.running and any(each.until_us is None for each in pauses))
-    notes = tuple(pause_notes(history, judged[1]))
+    notes = tuple(pause_notes(record, judged[1]))
     if untried := [
         cluster
         for cluster in sorted(schedule.end_blocks)
-        if 2 * length(_spells([each for each in taking if each.covers(cluster)], judged)) > judged_us
+        if 2 * length(_episodes([each for each in taking if each.covers(cluster)], judged)) > judged_us
     ]:
         return Finding(
             objection="delays",
@@ -53,14 +53,14 @@ def check_pauses(found: Results, history: History) -> Finding:
             next_steps=("Resume it and let it run for longer, or run a new experiment.",),
             notes=notes,
         )
-    if begun <= few and (len(spells) <= few or length(spells) <= MOST_PAUSED * judged_us):
-        unseen = (f"harm in the {paused} for which it was paused",) * bool(spells)
+    if begun <= few and (len(episodes) <= few or length(episodes) <= MOST_PAUSED * judged_us):
+        unseen = (f"harm in the {paused} for which it was paused",) * bool(episodes)
         return Finding(unseen=unseen, remark=remark, notes=notes)
     reason = (
-        f"It was paused {len(spells):,} times, for {paused} in all, and {begun:,} of those began under "
+        f"It was paused {len(episodes):,} times, for {paused} in all, and {begun:,} of those began under "
         "treatment. No number shows what treatment would have done then."
     )
-    longer = f"A longer run may have more pauses: one for every {format_duration(ONE_SPELL_IN_US)}."
+    longer = f"A longer run may have more pauses: one for every {format_duration(ONE_EPISODE_IN_US)}."
     return Finding(
         objection="delays",
         cause="it was paused so often that treatment's bad hours may be hidden",
@@ -71,5 +71,5 @@ def check_pauses(found: Results, history: History) -> Finding:
     )
 
 
-def _spells(pauses: list[Pause], within: Span) -> Spans:
+def _episodes(pauses: list[Pause], within: Span) -> Spans:
     return common(union((each.from_us, each.until_us or within[1]) for each in pauses), (within,))

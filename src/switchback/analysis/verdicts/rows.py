@@ -17,7 +17,7 @@ from switchback.analysis.checks.outlasting import TAIL_SHARE, check_outlasting_t
 from switchback.analysis.checks.tail import check_tail
 from switchback.analysis.estimates.answer import Answer
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, Look
-from switchback.analysis.estimates.launch import Beside
+from switchback.analysis.estimates.long_run_effect import Beside
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.estimates.quantiles import (
     QuantileEffect,
@@ -28,6 +28,7 @@ from switchback.analysis.estimates.quantiles import (
     value_step,
 )
 from switchback.analysis.report import SHIPPABLE, Check, Interval, MetricResult
+from switchback.analysis.verdicts import after_opening
 from switchback.analysis.verdicts.checklist import OF_STATUS, ruled
 from switchback.analysis.verdicts.guardrails import CLEARED
 from switchback.analysis.verdicts.headline import amount
@@ -62,7 +63,10 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
             *(None if None in each else max(each[0] + each[1] - each[2], lowest) for each in ends)
         )
 
-    margin, launch = measure.series.metric.margin_at(control), widened(answer.launch)
+    margin, launch = (
+        measure.series.metric.of_quantile(row.quantile).margin_at(control),
+        widened(answer.launch),
+    )
     behind = measure.contrast.seen if answer.settled else measure.contrast.block_weights > 0
     counts_events = bool(row.ceiling) or (measure.counts_events and row.name == row.metric)
     events_in = float(measure.events.trials[behind].sum()) * counts_events
@@ -88,7 +92,12 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
     # If the effect moves, its steady fit is no short-run effect, and may rest on a few flips of holds.
     table = measure.table
     is_clear = not answer.from_holds or abs(answer.short.z) > CLEAR or table.schedule.sides is not None
-    if not (answer.holds and answer.look.of_primary and launch.low is not None and is_clear):
+    if not (answer.holds and answer.look.of_primary and launch.low is not None):
+        return row
+    if table.rests_on_direct:
+        lasting = after_opening.lasting_range(answer, answer.holds, biased, is_clear)
+        return replace(row, lasting=lasting, lasting_error=answer.holds.now.warily_allowed[0].se)
+    if not is_clear:
         return row
     declared = table.settles_within_us is not None
     holds = filter(None, (answer.holds, *answer.beside.with_rival))
@@ -118,7 +127,7 @@ def allowing_for_loss(loss: DataLoss, row: MetricResult) -> tuple[MetricResult, 
         half = (row.effect or 0) / 2  # There an effect is as likely to be taken back as to last.
         interval = Interval(row.effect, half, half)
     verdict, control = decide(interval, row), None if row.name == row.metric else row.control
-    checks = [] if verdict == "undecided" else loss.check_bounds(interval, verdict, control)
+    checks = [] if verdict == "undecided" else loss.check_bounds(interval, verdict, control, row.quantile)
     if row.low is None or not (silenced := loss.silenced(control)):
         return row, checks
     for arm, hidden in silenced.items():
@@ -220,7 +229,7 @@ def short_quantile(measure: Measure, q: float, look: Look) -> QuantileEffect | N
 
 def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, trust: Trust) -> MetricResult:
     """A quantile has no slices of its own, so it takes its mean's checks, and their biases in proportion."""
-    row = replace(row, statistic=f"p{100 * q:.10g}")
+    row = replace(row, statistic=f"p{100 * q:.10g}", quantile=q)
     found = short_quantile(measure, q, look) if trust.biases else None
     if not (found and trust.biases and measure.series.histograms):
         reason = (
@@ -230,15 +239,18 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
         if trust.biases and measure.series.metric.series and not measure.series.histograms:
             reason = f"A quantile needs buckets, and a source of {row.metric} has none, as a summary has not."
             row = replace(row, next_steps=(f"Export {row.metric} as a histogram, or drop its `quantiles`.",))
-        return concluded(replace(row, reasons=(reason,), margin=measure.series.metric.margin), trust.checks)
+        return concluded(
+            replace(row, reasons=(reason,), margin=measure.series.metric.of_quantile(q).margin), trust.checks
+        )
     scale = abs(found.control / measure.control) if found.control_error and measure.clear_of_zero else 1.0
     of_mean, histograms = trust.biases, measure.series.histograms
+    direct = short_quantile(measure.opening, q, look) if measure.opening and look.of_primary else None
 
     def answer_from_holds(with_incidents: bool) -> Answer:
         phases = of_mean.launch.phases
         by_block = quantile_by_block(histograms, q, measure.table.schedule, phases, with_incidents)
         holds, beside = (None, Beside()) if by_block is None else of_mean.launch.holds_of(by_block, q)
-        return Answer(of_mean, found.estimate, holds, look, scale, beside)
+        return Answer(of_mean, found.estimate, holds, look, scale, beside, direct and direct.estimate)
 
     answer = answer_from_holds(with_incidents=False)
     blank = replace(row, control=found.control, control_error=found.control_error)
@@ -261,7 +273,7 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
 
 
 def _allowing_for_incidents(row: MetricResult, whole: MetricResult, look: Look) -> MetricResult:
-    """One spell can decide an arm's quantile. It proves nothing, but treatment's own may be its doing.
+    """One episode can decide an arm's quantile. It proves nothing, but treatment's own may be its doing.
 
     So if the `whole` run is worse for treatment, the bound takes in that harm too.
     """

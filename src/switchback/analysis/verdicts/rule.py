@@ -84,11 +84,19 @@ def guard_of(row: MetricResult, final: bool) -> Guard:
     if (row.resolution or 0) > limit < harm(row.launch, row)[1]:
         return "coarse"
     # An early interval is too wide to prove harm, and waiting is cheap.
-    least, most = harm(row.likeliest, row)
+    least, most = harm(_uncut(row.likeliest, row), row)
     leans = not final and (least + most) / 2 - LEANING * (most - least) > margin
     if leans or not (most := harm(row.launch, row)[1]) <= limit:
         return "unproven"
     return "safe" if most <= margin else "bounded"
+
+
+def _uncut(interval: Interval, row: MetricResult) -> Interval:
+    """An interval that was cut off where the metric would reach zero does not lean upwards for that."""
+    effect, low, high = interval.effect, interval.low, interval.high
+    if effect is None or low is None or high is None or not row.control or low != -row.control:
+        return interval
+    return Interval(effect, min(low, 2 * effect - high), high)
 
 
 def tail_harm(row: MetricResult) -> str:

@@ -15,18 +15,18 @@ from switchback.analysis.inputs.table import Flags, Floats, Integers, Table
 from switchback.analysis.report import SET_ASIDE, SHIPPABLE, Answer, BothAnswers, MetricResult, Verdict
 from switchback.analysis.verdicts.checklist import PASSED, Case, Finding
 from switchback.analysis.verdicts.headline import amount, signed
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 
 Judge = Callable[[Collection[int]], tuple[Case, Table]]
 """The case without these pairs, and the table that they are from."""
 
 
-def weigh_set_asides(history: History, judge: Judge) -> Case:
+def weigh_set_asides(record: ExperimentRecord, judge: Judge) -> Case:
     """The numbers to judge, with their check."""
     whole, table = judge(())
     first = table.first_block // 2
-    run, grid = set(range(first, first + table.pairs)), history.experiment
-    spans = [(each, run.intersection(each.pairs(grid))) for each in history.set_asides]
+    run, grid = set(range(first, first + table.pairs)), record.experiment
+    spans = [(each, run.intersection(each.pairs(grid))) for each in record.set_asides]
     if not (spans := [(each, pairs) for each, pairs in spans if pairs]):
         return whole.checked(set_aside=PASSED)
     # Each step is judged, or a later set-aside could clear the harm that an earlier one uncovered.

@@ -63,7 +63,7 @@ def _check_left_out(
     if other.verdict == found.verdict:
         return PASSED
     reason = f"A suspension takes only treatment's bad hours away. {how}, the verdict is {described(other)}."
-    cause = "that rests on the hours in which treatment was suspended"
+    cause = "that rests on the pairs in which treatment was suspended or paused"
     if other.verdict == "withheld":
         reasons = reason, *other.earned.reasons
         return Finding(objection="bars", cause=cause, reasons=reasons, next_steps=other.next_steps)

@@ -20,7 +20,7 @@ from switchback.clock import SECOND_US
 from switchback.ledger.histogram import bucket_of
 from switchback.ledger.seal import ExcludedSummary, MetricSummary, Seal
 from switchback.schedule.plan import KEPT, SLICES
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.stamp import Status
 
 LASTING_US = 3600 * SECOND_US
@@ -76,35 +76,35 @@ def _joined(own: MetricSummary, excluded: ExcludedSummary, moved: Flags) -> Metr
     )
 
 
-def touched(history: History, clusters: Sequence[str], blocks: range) -> Flags:
+def touched(record: ExperimentRecord, clusters: Sequence[str], blocks: range) -> Flags:
     """By cluster and block: whether a suspension, a pause or a restore broke its time on treatment."""
-    flags, grid = np.zeros((len(clusters), len(blocks)), bool), history.experiment
-    for one in history.withdrawals:
-        edges = grid.block_at(one.from_us), grid.blocks_before(one.until_us or history.end_us)
+    flags, grid = np.zeros((len(clusters), len(blocks)), bool), record.experiment
+    for one in record.withdrawals:
+        edges = grid.block_at(one.from_us), grid.blocks_before(one.until_us or record.end_us)
         first, end = (max(edge - blocks.start, 0) for edge in edges)
         flags[[one.covers(cluster) for cluster in clusters], first:end] = True
     for row, cluster in enumerate(clusters):
-        for gap in (each for each in history.gaps if each.cause == "restore"):
+        for gap in (each for each in record.gaps if each.cause == "restore"):
             edges = gap.first_blocks.get(cluster, gap.end_block), gap.end_block
             flags[row, slice(*(max(edge - blocks.start, 0) for edge in edges))] = True
     return flags
 
 
-def unhealed(history: History, since_us: int) -> tuple[str, ...]:
+def unhealed(record: ExperimentRecord, since_us: int) -> tuple[str, ...]:
     """The harms that got their treatment back since then, only because withdrawing it did not end them.
 
     An unrelated change looks the same as lasting damage. So they hold up no verdict, which names them.
     """
     lasting = (
         one
-        for one in history.bearing_suspensions
+        for one in record.bearing_suspensions
         if (one.until_us or 0) >= max(one.from_us + LASTING_US, since_us)
     )
     return tuple(dict.fromkeys(one.why for one in lasting if one.recovered_us is None and not one.trip.lacks))
 
 
-def check_harm_watch(case: Case, history: History) -> Finding:
-    if not (trip := history.trip):
+def check_harm_watch(case: Case, record: ExperimentRecord) -> Finding:
+    if not (trip := record.trip):
         return PASSED
     reason = (
         f"The experiment halted itself: {trip}. Any numbers here are from the pairs that ended before that."
@@ -122,12 +122,12 @@ def check_harm_watch(case: Case, history: History) -> Finding:
     )
 
 
-def check_suspicion(case: Case, history: History) -> Finding:
+def check_suspicion(case: Case, record: ExperimentRecord) -> Finding:
     """No verdict may clear treatment, or be silent on a suspension in force."""
     running, is_open = case.numbers.running, case.verdict == "undecided"
     if not (is_open or case.verdict in SHIPPABLE):
         return PASSED
-    if in_force := [one for one in history.suspensions if one.until_us is None and running]:
+    if in_force := [one for one in record.suspensions if one.until_us is None and running]:
         return Finding(
             objection="waits",
             cause=f"treatment is suspended on {in_force[-1].where}, because {in_force[-1].why}",
@@ -135,11 +135,11 @@ def check_suspicion(case: Case, history: History) -> Finding:
             keeps_reasons=True,
             next_steps=(_LOOK, *(case.next_steps if is_open else ())),
         )
-    if (one := history.suspicion()) is None or (is_open and running):
+    if (one := record.suspicion()) is None or (is_open and running):
         return PASSED
     remedy = (
         "It is settled once treatment has run for longer than that without harm, or the harm has come back. "
-        f"That takes traffic on {one.witness}."
+        f"That takes traffic on {one.worst_cluster}."
         if running
         else "Find the cause, or run it again."
     )
@@ -153,14 +153,14 @@ def check_suspicion(case: Case, history: History) -> Finding:
     )
 
 
-def check_open_harm(case: Case, history: History) -> Finding:
+def check_open_harm(case: Case, record: ExperimentRecord) -> Finding:
     """For a run that stopped with no verdict. Its numbers leave the harm out, so more are no cure."""
-    halted = history.halted_us is not None
-    if case.numbers.running or history.halted_itself or case.verdict not in ("undecided", "withheld"):
+    halted = record.halted_us is not None
+    if case.numbers.running or record.halted_itself or case.verdict not in ("undecided", "withheld"):
         return PASSED
-    if in_force := [one for one in history.suspensions if one.until_us is None and one.trip.lacks != "usual"]:
+    if in_force := [one for one in record.suspensions if one.until_us is None and one.trip.lacks != "usual"]:
         one, when = in_force[-1], " at the halt" if halted else " at its end"
-    elif halted and (suspect := history.suspicion()):
+    elif halted and (suspect := record.suspicion()):
         one, when = suspect, ""
     else:
         return PASSED

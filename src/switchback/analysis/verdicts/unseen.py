@@ -14,10 +14,12 @@ from switchback.analysis.checks.blind_spots import has_sources, uncounted_hangs
 from switchback.analysis.checks.by_arm import gap_by_arm
 from switchback.analysis.checks.rare_harm import too_rare_to_show
 from switchback.analysis.checks.traffic import TRAFFIC_ERROR
+from switchback.analysis.estimates.long_run_effect import LongRunEffect
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Flags, Table, ratio
 from switchback.analysis.report import MetricResult
 from switchback.analysis.verdicts.checklist import Finding, could_not_see
+from switchback.schedule.durations import format_duration
 from switchback.wire.stamp import Arm
 
 _DEATHS_Z = 1.645
@@ -46,10 +48,12 @@ def check_unseen(measure: Measure, primary: MetricResult, of_file: bool) -> dict
         "absent_series": could_not_see(
             *(f"harm to {name}, whose series was mostly absent and read as 0" for name in absent)
         ),
+        "queries": could_not_see(_queried(table)),
         "unhealed": could_not_see(
             *(f"lasting damage, since {harm} and that never healed" for harm in table.unhealed)
         ),
         "untested": could_not_see(*_untested(primary)),
+        "quiet": could_not_see(*_quiet(measure)),
         "rare_harm": could_not_see(too_rare_to_show(table)),
     }
 
@@ -59,9 +63,27 @@ def _crashes(table: Table, of_file: bool) -> str:
         return "crashes or hung requests, which a file does not show"
     if has_sources(table):
         return "crashes that existing metrics do not show"
+    if table.series[table.primary].metric.query:
+        return "crashes or hung requests, which a query does not show"
     if table.unwatched is not None and table.unwatched[table.schedule.arms == Arm.TREATMENT].any():
         return "crashes in the blocks where some apps would not have reported a death"
     return ""
+
+
+def _queried(table: Table) -> str:
+    names = " or ".join(name for name, each in table.series.items() if each.metric.query)
+    return names and f"harm to {names} in rows that reached the store late or never"
+
+
+def _quiet(measure: Measure) -> Iterator[str]:
+    table = measure.table
+    if table.schedule.free.all():
+        return
+    yield "another effect in its quiet times, when treatment never ran"
+    if table.settles_within_us is None and measure.enough:
+        launch = LongRunEffect(measure)
+        stay = format_duration(launch.fleet.longest_stay * launch.block_us)
+        yield f"harm, such as a leak, that takes over {stay} on treatment without a break"
 
 
 def _hangs(measure: Measure) -> str:
@@ -85,6 +107,8 @@ def _fewer_bystanders(table: Table) -> str:
 def _shared(table: Table) -> str:
     """Such harm falls on both arms, unless the fleet flips together."""
     schedule = table.schedule
+    if schedule.grouped:
+        return "slow or small harm through something shared, for which it takes your word in `[groups]`"
     if schedule.sides is None and (schedule.only_together or schedule.together.all()):
         return ""
     return "harm through anything that the clusters share, since they ran opposite arms"

@@ -30,7 +30,7 @@ _HANGS_UP_WITHIN_S = 20.0
 EVERY_KEY = b"\0", b"\0"
 
 
-class Seat(msgspec.Struct, frozen=True):
+class EtcdMember(msgspec.Struct, frozen=True):
     """One entry of etcd's list of members."""
 
     id: int
@@ -39,7 +39,8 @@ class Seat(msgspec.Struct, frozen=True):
     used: bool = True
     """Whether a member has ever announced itself in it."""
     marker: str = ""
-    """A second URL, which `vacancy` gives it. etcd lets only a member that names both take the seat."""
+    """A second URL, which `placeholder_members` gives it. etcd lets only a member that names both take the
+    seat."""
     name: str = ""
 
     @property
@@ -56,9 +57,9 @@ class Seat(msgspec.Struct, frozen=True):
         return f"{self.peer_url},{self.marker}" if self.marker else self.peer_url
 
 
-def decode_seats(answer: bytes) -> list[Seat]:
+def decode_etcd_members(answer: bytes) -> list[EtcdMember]:
     return [
-        Seat(
+        EtcdMember(
             entry["id"],
             url,
             entry.get("isLearner", False),
@@ -82,21 +83,21 @@ class EtcdAdmin:
     def pairs(self, member: Server, revision: int, keys: tuple[bytes, bytes]) -> AsyncIterator[Pair]:
         return pairs(functools.partial(self._request, f"{member.etcd_url}/v3/kv/range"), *keys, revision)
 
-    async def hand_lead(self, leader: Server, heir: Server) -> None:
-        heir_id = (await self.status(heir))["header"]["member_id"]
-        await self.call(leader, "maintenance/transfer-leadership", targetID=heir_id)
+    async def hand_lead(self, leader: Server, successor: Server) -> None:
+        successor_id = (await self.status(successor))["header"]["member_id"]
+        await self.call(leader, "maintenance/transfer-leadership", targetID=successor_id)
 
     async def barrier(self, member: Server) -> int:
         """Commit a log entry through `member`, and return the store's revision."""
         answer = await self.call(member, "kv/deleterange", TIMEOUT_S, **BARRIER)
         return int(answer["header"]["revision"])
 
-    async def history(self, member: Server) -> int:
+    async def etcd_cluster_id(self, member: Server) -> int:
         """That of the quorum which `member` is in. See `history`."""
         return int((await self.call(member, "kv/range", TIMEOUT_S, **BARRIER))["header"]["cluster_id"])
 
     async def mark_recovered(self, via: Server) -> None:
-        """See `landmarks`."""
+        """See `epoch_markers`."""
         date = f"{time.time_ns() // 1000:016x}"
         await self.call(via, "kv/put", key=launcher_key(f"{RECOVERED}{date}/{date}"))
 
@@ -131,13 +132,15 @@ class EtcdAdmin:
             return bool(status.get("leader") == status["header"]["member_id"])
         return False
 
-    async def seats(self, member: Server) -> list[Seat]:
+    async def etcd_members(self, member: Server) -> list[EtcdMember]:
         """As `member` knows them. Its peer port answers without a quorum, unlike its client port."""
-        if not (seats := decode_seats(await self._request(f"{member.etcd_peer_url}/members", None))):
+        if not (
+            etcd_members := decode_etcd_members(await self._request(f"{member.etcd_peer_url}/members", None))
+        ):
             raise UnavailableError(f"etcd on {member.name} has not read its list of members yet")
-        return seats
+        return etcd_members
 
-    async def hang_up(self, member: Server, seat: Seat) -> None:
+    async def hang_up(self, member: Server, etcd_member: EtcdMember) -> None:
         """Return once `member` has closed the connections on which it writes to that seat's member.
 
         etcd closes one when the same peer opens another, so this opens each kind in that peer's name. The
@@ -147,13 +150,13 @@ class EtcdAdmin:
         headers = {
             "X-Etcd-Cluster-ID": f"{int(status['header']['cluster_id']):x}",
             "X-Raft-To": f"{int(status['header']['member_id']):x}",
-            "X-Server-From": f"{seat.id:x}",
+            "X-Server-From": f"{etcd_member.id:x}",
             "X-Server-Version": status["version"],
             "X-Min-Cluster-Version": _UNSETTLED_VERSION,
         }
 
         async def replace(kind: str) -> None:
-            url = f"{member.etcd_peer_url}/raft/stream/{kind}/{seat.id:x}"
+            url = f"{member.etcd_peer_url}/raft/stream/{kind}/{etcd_member.id:x}"
             with closing(await self._http.start(member.name, "GET", url, headers=headers)) as response:
                 await response.content.readany()
 
@@ -161,7 +164,9 @@ class EtcdAdmin:
             async with asyncio.timeout(_HANGS_UP_WITHIN_S):
                 await asyncio.gather(replace("message"), replace("msgapp"))
         except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"etcd on {member.name} still writes to {seat.id:x}: {error!r}") from error
+            raise UnavailableError(
+                f"etcd on {member.name} still writes to {etcd_member.id:x}: {error!r}"
+            ) from error
 
     async def cluster_version(self, member: Server) -> tuple[int, int]:
         """Until every member has run once, etcd has settled on none, and the member's own stands for it."""
@@ -172,4 +177,6 @@ class EtcdAdmin:
         return int(match[1]), int(match[2])
 
     async def _request(self, url: str, body: bytes | None, timeout_s: float = TIMEOUT_S) -> bytes:
-        return await self._http.call(url, url, body, timeout_s=timeout_s)
+        if body is None:
+            return await self._http.call(url, url, timeout_s=timeout_s)
+        return await self._http.post_plainly(url, url, body, timeout_s)

@@ -18,7 +18,7 @@ _FIELDS = struct.Struct("!QQQ")
 
 
 class CommitNote(msgspec.Struct, frozen=True):
-    history: int
+    etcd_cluster_id: int = msgspec.field(name="history")
     position: tuple[int, int]
     """A term and an index."""
     recovery: int | None = None
@@ -28,9 +28,9 @@ class CommitNote(msgspec.Struct, frozen=True):
 def read_note(file: Path) -> CommitNote | None:
     """None if it is absent or damaged."""
     with suppress(OSError, struct.error):
-        history, term, index = _FIELDS.unpack_from(data := file.read_bytes())
+        etcd_cluster_id, term, index = _FIELDS.unpack_from(data := file.read_bytes())
         for recovery in int.from_bytes(data[_FIELDS.size + 4 :][:8]), None:
-            if data.startswith(_encoded(note := CommitNote(history, (term, index), recovery))):
+            if data.startswith(_encoded(note := CommitNote(etcd_cluster_id, (term, index), recovery))):
                 return note
     return None
 
@@ -46,7 +46,7 @@ def write_note(file: Path, note: CommitNote) -> None:
 
 def _encoded(note: CommitNote) -> bytes:
     """An earlier release reads and rewrites only the first part, so the second's checksum covers both."""
-    fields = _FIELDS.pack(note.history, *note.position)
+    fields = _FIELDS.pack(note.etcd_cluster_id, *note.position)
     if note.recovery is None:
         return fields + crc32(fields).to_bytes(4)
     recovery = note.recovery.to_bytes(8)

@@ -83,10 +83,10 @@ async def _unsound_keys(
     return answers
 
 
-async def _make_leader(admin: EtcdAdmin, heir: Server, members: Sequence[Server]) -> None:
+async def _make_leader(admin: EtcdAdmin, successor: Server, members: Sequence[Server]) -> None:
     for member, leads in zip(members, await asyncio.gather(*map(admin.leads, members)), strict=True):
-        if leads and member != heir:
-            await admin.hand_lead(member, heir)
+        if leads and member != successor:
+            await admin.hand_lead(member, successor)
 
 
 async def _is_outvoted(

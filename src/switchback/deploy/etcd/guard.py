@@ -27,14 +27,14 @@ from typing import Any, Literal, NamedTuple, NoReturn
 
 import msgspec
 
-from switchback.deploy.admission import write_admitted
 from switchback.deploy.bundle import Bundle, Server
 from switchback.deploy.children import RESTART_PAUSE_S, child, displaced, first
-from switchback.deploy.etcd.admin import EtcdAdmin, Seat
+from switchback.deploy.etcd.admin import RECOVERED, EtcdAdmin, EtcdMember
+from switchback.deploy.etcd.cluster_ids import etcd_cluster_id_of, why_foreign
 from switchback.deploy.etcd.commit_note import CommitNote, read_note, write_note
 from switchback.deploy.etcd.comparing import differs, is_out_of_step
-from switchback.deploy.etcd.history import history_of, why_foreign
-from switchback.deploy.etcd.landmarks import read_landmarks
+from switchback.deploy.etcd.epoch_markers import read_epoch_markers
+from switchback.deploy.etcd.keys import LAUNCHERS
 from switchback.deploy.etcd.program import TIMER_SLACK_NS, environment, find_etcd
 from switchback.deploy.etcd.sockets import limit_silence
 from switchback.deploy.etcd.stalemate import goes_on_alone
@@ -50,6 +50,8 @@ from switchback.deploy.etcd.wal import Disk, commit_whole_log, read_disk
 from switchback.durable import make_folder
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
+from switchback.metadata.etcd import EtcdMeta
+from switchback.metadata.watched_key import WatchedKey
 from switchback.periods import next_period
 
 POLL_S = 0.1
@@ -71,7 +73,7 @@ log = logging.getLogger(__name__)
 
 
 class Start(NamedTuple):
-    seats: list[Seat] | None = None
+    etcd_members: list[EtcdMember] | None = None
     """With these, start from an empty disk. Otherwise from the disk as it is."""
     token: str = ""
     """With this, found etcd, from an empty disk too."""
@@ -96,8 +98,9 @@ class Guard:
         self._failed_for_room = False
         self._excused: Collection[str] = ()
         self._excused_until_s = 0.0
+        self._recoveries, self._last_recovery = WatchedKey(RECOVERED), 0
         self._recovers = False
-        """It started on an operator's word, and has yet to leave the landmark of that."""
+        """It started on an operator's word, and has yet to leave the epoch marker of that."""
         self.waiting: str | None = "starting"
         """What keeps this member from voting in a quorum, or None."""
         self.misfit: str | None = None
@@ -116,16 +119,16 @@ class Guard:
             await asyncio.sleep(RESTART_PAUSE_S * min(max(1, self._failures - 1), 10))
 
     async def report(self) -> Report:
-        status, seats = None, None
+        status, etcd_members = None, None
         if self.waiting is None:
             with suppress(UnavailableError):
                 if int((status := await self._admin.status(self._me)).get("leader", 0)):
                     return Report(running=True, led=True)
-                seats = await self._admin.seats(self._me)
+                etcd_members = await self._admin.etcd_members(self._me)
         noted = await asyncio.to_thread(read_note, self._bundle.had_data_file)  # First, or it could be ahead.
         try:
             disk = await asyncio.to_thread(read_disk, self._data_dir)
-            history = await asyncio.to_thread(history_of, self._data_dir.parent, disk)
+            etcd_cluster_id = await asyncio.to_thread(etcd_cluster_id_of, self._data_dir.parent, disk)
         except FileNotFoundError:  # A file was moved meanwhile, so the next call will do.
             raise
         except OSError as error:
@@ -138,34 +141,36 @@ class Guard:
                 token=self._token,
                 noted=noted,
             )
-        applied = await asyncio.to_thread(read_landmarks, self._data_dir) if disk else None
+        applied = await asyncio.to_thread(read_epoch_markers, self._data_dir) if disk else None
         damaged = self._failures >= 2 and time.monotonic() < self._damaged_until_s
         mended = self._failed_for_room and self._has_room()
         return Report(
             running=self._running,
             damaged=damaged and not mended,
             disk=disk,
-            testimony=self._testimony(status, seats, disk) if seats and disk and not self.waiting else None,
+            testimony=self._testimony(status, etcd_members, disk)
+            if etcd_members and disk and not self.waiting
+            else None,
             had_data=self._bundle.had_data_file.exists(),
             members=self._members,
-            history=history,
+            etcd_cluster_id=etcd_cluster_id,
             token=self._token,
             applied=applied,
             noted=noted,
         )
 
-    def _testimony(self, status: Any, seats: list[Seat], disk: Disk) -> Testimony | None:
+    def _testimony(self, status: Any, etcd_members: list[EtcdMember], disk: Disk) -> Testimony | None:
         """They were read in this order, so a change of seats in between is in the log."""
         index = int(status["raftIndex"])
-        voters = {seat.peer_url for seat in seats if not seat.learner}
+        voters = {etcd_member.peer_url for etcd_member in etcd_members if not etcd_member.learner}
         if (
             disk.members_changed_by <= int(status["raftAppliedIndex"]) == index <= disk.position[1]
             and voters == {member.etcd_peer_url for member in self._members}
-            and len(voters) == len(seats)
+            and len(voters) == len(etcd_members)
         ):
             return Testimony(
-                seats=frozenset(seat.id for seat in seats),
-                vacancies=sum(seat.vacant for seat in seats),
+                etcd_members=frozenset(etcd_member.id for etcd_member in etcd_members),
+                placeholder_members=sum(etcd_member.vacant for etcd_member in etcd_members),
                 committed=(int(status["raftTerm"]), index),
             )
         return None
@@ -209,8 +214,6 @@ class Guard:
 
     async def _permission(self) -> Start:
         await self._find_etcd()
-        if self._failures:  # A member of an earlier release may have been out of reach at the last look.
-            await asyncio.to_thread(write_admitted, self._bundle)
         way: Server | Start = await first(*map(self._quorum_at, self._others), self._turn())
         return way if isinstance(way, Start) else await self._rejoin(way)
 
@@ -228,34 +231,36 @@ class Guard:
         await self._admin.check_not_removed(via, self._me.name)
         await self._check_program_and_room(via)
         make_folder(self._data_dir)
-        seats = await self._admin.seats(via)
+        etcd_members = await self._admin.etcd_members(via)
         disk = await asyncio.to_thread(read_disk, self._data_dir)
-        if seat := self._my_seat(seats):
-            if disk and disk.member_id == seat.id and not self._failures:
+        if etcd_member := self._my_etcd_member(etcd_members):
+            if disk and disk.member_id == etcd_member.id and not self._failures:
                 return Start()
-            if not (disk or seat.used or seat.vacant or self._failures):
-                return Start(seats)
+            if not (disk or etcd_member.used or etcd_member.vacant or self._failures):
+                return Start(etcd_members)
             why = (
-                "was away for long" if seat.vacant else "has an empty or old disk, or failed to start from it"
+                "was away for long"
+                if etcd_member.vacant
+                else "has an empty or old disk, or failed to start from it"
             )
             log.warning("replacing this etcd member, which %s", why)
-            await self._admin.call(via, "cluster/member/remove", ID=seat.id)
-        await self._evict_dead_learners(via, seats)
+            await self._admin.call(via, "cluster/member/remove", ID=etcd_member.id)
+        await self._evict_dead_learners(via, etcd_members)
         await self._admin.call(via, "cluster/member/add", peerURLs=[self._me.etcd_peer_url], isLearner=True)
         for member in self._others:  # A joining etcd may ask any of them for the list.
             with suppress(UnavailableError):
                 await self._admin.call(member, "kv/range", timeout_s=0.5, key="AA==")
-        seats = await self._admin.seats(via)
-        if not ((seat := self._my_seat(seats)) and seat.learner):
+        etcd_members = await self._admin.etcd_members(via)
+        if not ((etcd_member := self._my_etcd_member(etcd_members)) and etcd_member.learner):
             raise UnavailableError("the others took back the seat that this member had just been given")
-        return Start(seats)
+        return Start(etcd_members)
 
-    async def _evict_dead_learners(self, via: Server, seats: list[Seat]) -> None:
+    async def _evict_dead_learners(self, via: Server, etcd_members: list[EtcdMember]) -> None:
         """etcd allows one learner at a time. It has no vote, so removing it is always safe."""
-        learners = {seat.peer_url: seat for seat in seats if seat.learner}
+        learners = {etcd_member.peer_url: etcd_member for etcd_member in etcd_members if etcd_member.learner}
         for member in self._others:
-            if (seat := learners.get(member.etcd_peer_url)) and await self._ask(member) is None:
-                await self._admin.call(via, "cluster/member/remove", ID=seat.id)
+            if (etcd_member := learners.get(member.etcd_peer_url)) and await self._ask(member) is None:
+                await self._admin.call(via, "cluster/member/remove", ID=etcd_member.id)
 
     async def _turn(self) -> Start:
         while True:
@@ -278,14 +283,14 @@ class Guard:
         reports = await self._reports()
         running = [m for m in self._others if (r := reports.get(m.name)) and r.running and r.disk]
         running.sort(key=lambda member: reports[member.name].position, reverse=True)
-        seats, voters = None, None
+        etcd_members, voters = None, None
         if running:
             with suppress(UnavailableError):
-                seats = await self._admin.seats(running[0])
-                if self._meet(seats):
+                etcd_members = await self._admin.etcd_members(running[0])
+                if self._meet(etcd_members):
                     return await self._survey()
-                voters = [self._name(seat) for seat in seats if not seat.learner]
-        vacant = [self._name(seat) for seat in seats or () if seat.vacant]
+                voters = [self._name(etcd_member) for etcd_member in etcd_members if not etcd_member.learner]
+        vacant = [self._name(etcd_member) for etcd_member in etcd_members or () if etcd_member.vacant]
         excused = self._excused if time.monotonic() < self._excused_until_s else None
         names = [member.name for member in self._members]
         if reason := obstacle(self._me.name, reports, names, voters, excused, vacant):
@@ -295,22 +300,25 @@ class Guard:
         if is_new(reports):
             self._token = founding_token(reports)
             return Start(token=self._token)
-        if seats is None:
+        if etcd_members is None:
             return Start()
-        seat = self._my_seat(seats)
+        etcd_member = self._my_etcd_member(etcd_members)
         compared = reports.keys() - left_behind(reports)
         freshest = disk and all(reports[name].position <= disk.position for name in compared)
-        mine = disk and (freshest or (seat and seat.id == disk.member_id))
+        mine = disk and (freshest or (etcd_member and etcd_member.id == disk.member_id))
         if mine and not reports[self._me.name].damaged and self._me.name not in vacant:
             return Start()
         await self._check_program_and_room(running[0])
-        return Start(seats)
+        return Start(etcd_members)
 
-    def _meet(self, seats: list[Seat]) -> bool:
+    def _meet(self, etcd_members: list[EtcdMember]) -> bool:
         """Return whether etcd has members that this bundle is too old to name. They are asked from now on."""
         before, members = self._members, self._named
         known = {member.etcd_peer_url for member in members}
-        self._members = (*members, *(seat.server for seat in seats if seat.peer_url not in known))
+        self._members = (
+            *members,
+            *(etcd_member.server for etcd_member in etcd_members if etcd_member.peer_url not in known),
+        )
         self._others = [member for member in self._members if member != self._me]
         return not {*self._members} <= {*before}
 
@@ -324,9 +332,9 @@ class Guard:
         self._running, self._damaged_until_s = True, 0.0
         self._recovers |= time.monotonic() < self._excused_until_s
         peers = {member.name: member.etcd_peer_url for member in self._members}
-        if start.seats is not None:
-            peers = {self._name(seat): seat.urls for seat in start.seats}
-        if start.seats is not None or start.token:
+        if start.etcd_members is not None:
+            peers = {self._name(etcd_member): etcd_member.urls for etcd_member in start.etcd_members}
+        if start.etcd_members is not None or start.token:
             self._set_data_aside()
         if start.alone:
             await asyncio.to_thread(commit_whole_log, self._data_dir)
@@ -335,7 +343,8 @@ class Guard:
         command = self._etcd.command(self._bundle, self._data_dir, self._bind, peers, start.token)
         command += ["--force-new-cluster"] if start.alone else []
         began_s = time.monotonic()
-        async with child(command, grace_s=2.0, env=environment(), timer_slack_ns=TIMER_SLACK_NS) as process:
+        variables = environment(len(self._members))
+        async with child(command, grace_s=2.0, env=variables, timer_slack_ns=TIMER_SLACK_NS) as process:
             ending = await first(
                 process.wait(),
                 displaced(self._data_dir / "member"),
@@ -365,8 +374,11 @@ class Guard:
 
     async def _goes_on_alone(self) -> bool:
         applied = 0 if self.waiting else int((await self._admin.status(self._me))["raftAppliedIndex"])
-        self._meet(seats := await self._admin.seats(self._me))
-        reports, voters = await self._reports(), [self._name(seat) for seat in seats if not seat.learner]
+        self._meet(etcd_members := await self._admin.etcd_members(self._me))
+        reports, voters = (
+            await self._reports(),
+            [self._name(etcd_member) for etcd_member in etcd_members if not etcd_member.learner],
+        )
         disk = reports[self._me.name].disk if self._me.name in reports else None
         is_sure = disk is not None and 0 < applied >= disk.members_changed_by
         return goes_on_alone(self._me.name, reports, voters, self._excused, is_sure)
@@ -394,6 +406,14 @@ class Guard:
         return "unfit"
 
     async def _keep_noting(self) -> None:
+        own = EtcdMeta([self._me.etcd_url], self._bundle.tls(), LAUNCHERS)
+        try:
+            await first(self._recoveries.run(own), self._note_often())
+        finally:
+            self._recoveries = WatchedKey(RECOVERED)
+            await own.close()
+
+    async def _note_often(self) -> None:
         while True:
             await next_period(NOTE_EVERY_S)
             await self._note()
@@ -403,8 +423,10 @@ class Guard:
         with suppress(UnavailableError, ValueError):  # A damaged key has no date.
             status = await self._admin.status(self._me)
             position = int(status["raftTerm"]), int(status["raftAppliedIndex"])
-            recovery = await self._admin.last_recovery(self._me)
-            note = CommitNote(int(status["header"]["cluster_id"]), position, recovery)
+            if self._recoveries.is_due:
+                with self._recoveries.reading():
+                    self._last_recovery = await self._admin.last_recovery(self._me)
+            note = CommitNote(int(status["header"]["cluster_id"]), position, self._last_recovery)
             await asyncio.to_thread(write_note, self._bundle.had_data_file, note)
 
     async def _compare(
@@ -435,16 +457,25 @@ class Guard:
                     self._recovers = False
                 if await differs(self._admin, self._me, self._others):
                     return self._wait(_DIFFERS)
-                if (seat := self._my_seat(await self._admin.seats(self._me))) and seat.marker:
-                    urls = [seat.peer_url]
-                    await self._admin.call(self._me, "cluster/member/update", ID=seat.id, peerURLs=urls)
+                if (
+                    etcd_member := self._my_etcd_member(await self._admin.etcd_members(self._me))
+                ) and etcd_member.marker:
+                    urls = [etcd_member.peer_url]
+                    await self._admin.call(
+                        self._me, "cluster/member/update", ID=etcd_member.id, peerURLs=urls
+                    )
                 await self._note()
                 shutil.rmtree(self._old_data_dir, ignore_errors=True)
                 self.waiting, self.misfit, self._failures, self._excused_until_s = None, None, 0, 0.0
         log.info("etcd has caught up, and votes")
 
-    def _my_seat(self, seats: list[Seat]) -> Seat | None:
-        return next((seat for seat in seats if seat.peer_url == self._me.etcd_peer_url), None)
+    def _my_etcd_member(self, etcd_members: list[EtcdMember]) -> EtcdMember | None:
+        return next(
+            (etcd_member for etcd_member in etcd_members if etcd_member.peer_url == self._me.etcd_peer_url),
+            None,
+        )
 
-    def _name(self, seat: Seat) -> str:
-        return next((m.name for m in self._members if m.etcd_peer_url == seat.peer_url), f"{seat.id:x}")
+    def _name(self, etcd_member: EtcdMember) -> str:
+        return next(
+            (m.name for m in self._members if m.etcd_peer_url == etcd_member.peer_url), f"{etcd_member.id:x}"
+        )

@@ -2,9 +2,11 @@
 
 import base64
 
+LAUNCHERS = "switchback-launcher/1/"
+
 
 def launcher_key(name: str) -> str:
-    return base64.b64encode(f"switchback-launcher/1/{name}".encode()).decode()
+    return base64.b64encode(f"{LAUNCHERS}{name}".encode()).decode()
 
 
 BARRIER = {"key": launcher_key("barrier")}

@@ -37,18 +37,18 @@ async def keep_lead_fit(admin: EtcdAdmin, lookout: Lookout, me: Server, members:
         if (_unheard(mine) or _sync_s(mine) > SLOW_SYNC_S) and await admin.leads(me):
             views = await lookout.views_of(m for m in members if m != me and m.name not in mine.silent_s)
             mine = await lookout.look()
-            for heir in [member for member, view in views.items() if fitter(mine, view)]:
-                if await _hand_over(admin, me, heir):
+            for successor in [member for member, view in views.items() if fitter(mine, view)]:
+                if await _hand_over(admin, me, successor):
                     break
 
 
-async def _hand_over(admin: EtcdAdmin, me: Server, heir: Server) -> bool:
+async def _hand_over(admin: EtcdAdmin, me: Server, successor: Server) -> bool:
     try:
-        await admin.hand_lead(me, heir)
+        await admin.hand_lead(me, successor)
     except UnavailableError as error:
-        log.debug("cannot hand etcd's lead to %s now: %s", heir.name, error)
+        log.debug("cannot hand etcd's lead to %s now: %s", successor.name, error)
         return False
-    log.warning("%s leads etcd now, since it has a quicker disk or reaches more members", heir.name)
+    log.warning("%s leads etcd now, since it has a quicker disk or reaches more members", successor.name)
     return True
 
 

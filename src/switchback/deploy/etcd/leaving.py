@@ -17,7 +17,7 @@ from switchback.deploy.etcd.admin import EtcdAdmin
 from switchback.errors import UnavailableError
 
 _LOOK_EVERY_S = 1.0
-_LOOK_FOR_SEAT_EVERY_S = 5.0
+_LOOK_FOR_MEMBER_EVERY_S = 5.0
 log = logging.getLogger(__name__)
 
 
@@ -30,14 +30,14 @@ async def await_successors(admin: EtcdAdmin, members: Sequence[Server]) -> None:
         await asyncio.sleep(_LOOK_EVERY_S)
 
 
-async def give_up_seat(admin: EtcdAdmin, me: Server, members: Sequence[Server], data: Path) -> None:
+async def give_up_membership(admin: EtcdAdmin, me: Server, members: Sequence[Server], data: Path) -> None:
     """Once its own member has stopped. Return when etcd has no seat for it, and its data is deleted."""
 
     async def through(via: Server) -> None:
         while True:
             with suppress(UnavailableError):
                 await admin.barrier(via)
-                if not (mine := [s for s in await admin.seats(via) if s.peer_url == me.etcd_peer_url]):
+                if not (mine := [s for s in await admin.etcd_members(via) if s.peer_url == me.etcd_peer_url]):
                     return
                 await admin.call(via, "cluster/member/remove", ID=mine[0].id)
                 log.info("%s has given up its etcd seat", me.name)
@@ -48,10 +48,10 @@ async def give_up_seat(admin: EtcdAdmin, me: Server, members: Sequence[Server], 
         shutil.rmtree(folder, ignore_errors=True)
 
 
-async def until_seated(admin: EtcdAdmin, me: Server, members: Sequence[Server]) -> None:
+async def until_member(admin: EtcdAdmin, me: Server, members: Sequence[Server]) -> None:
     """A launcher whose old bundle names this server keeps a vacant seat for it whenever it falls silent."""
     for via in itertools.cycle(members):
-        await asyncio.sleep(_LOOK_FOR_SEAT_EVERY_S)
+        await asyncio.sleep(_LOOK_FOR_MEMBER_EVERY_S)
         with suppress(UnavailableError):
-            if any(seat.peer_url == me.etcd_peer_url for seat in await admin.seats(via)):
+            if any(etcd_member.peer_url == me.etcd_peer_url for etcd_member in await admin.etcd_members(via)):
                 return

@@ -25,6 +25,8 @@ SUPPORTED = "etcd 3.4 from 3.4.22, or 3.5 from 3.5.6"
 """Those that have been run. The later ones in `LEAST_PATCH` have only been read."""
 _GO_RUNTIME = {"GOMAXPROCS": "1", "GOMEMLIMIT": "1GiB"}
 """A few dozen transactions a second need one thread. With more, etcd spends its time waking them."""
+_OF_FIVE_MEMBERS = {"GOMAXPROCS": "4"}
+"""With 27 servers, a member used a whole core for ten seconds at a time after a fault."""
 TIMER_SLACK_NS = 40_000_000
 """Go's monitor thread naps for 20 µs at a time while anything runs. This lets Linux lengthen its naps, and
 fire etcd's many timers together. It is a fifth of a heartbeat, and no message waits for a timer."""
@@ -108,9 +110,10 @@ def find_etcd() -> Etcd:
     return Etcd(os.path.abspath(path), version)
 
 
-def environment() -> dict[str, str]:
+def environment(members: int = 1) -> dict[str, str]:
     """Ours, without what would override etcd's flags or send its calls through a proxy."""
-    kept = _GO_RUNTIME | {
+    runtime = _GO_RUNTIME | (_OF_FIVE_MEMBERS if members >= 5 else {})
+    kept = runtime | {
         name: value
         for name, value in os.environ.items()
         if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")

@@ -14,12 +14,12 @@ empty, or if the freshest log lacks an entry that a member has noted as committe
 
 The rest wait for the quorum, and join it as they would at any other time. Logs of two histories cannot be
 compared (see `history`), so nobody starts among those. A log that is fresher than another, and yet lacks
-one of its `landmarks`, was left behind when that was written. It never starts, and counts as damaged.
+one of its `epoch_markers`, was left behind when that was written. It never starts, and counts as damaged.
 
 A witness is a member that caught up and has run unbroken since, so it has forgotten nothing. Nobody runs in
-a vacant seat (see `vacancy`). If the other seats are too few for a majority, every commit needed a witness.
-The member that lost a vacant seat may still run, and would follow a log from before that. So such a log
-never starts unless that member is known to have stopped.
+a vacant seat (see `placeholder_members`). If the other seats are too few for a majority, every commit needed
+a witness. The member that lost a vacant seat may still run, and would follow a log from before that. So such
+a log never starts unless that member is known to have stopped.
 """
 
 from collections.abc import Collection, Mapping
@@ -29,7 +29,7 @@ from msgspec.structs import replace
 
 from switchback.deploy.bundle import HAD_DATA, Server
 from switchback.deploy.etcd.commit_note import CommitNote
-from switchback.deploy.etcd.landmarks import Landmarks
+from switchback.deploy.etcd.epoch_markers import EpochMarkers
 from switchback.deploy.etcd.wal import Disk
 
 OLDER_COPY = (
@@ -41,9 +41,9 @@ OLDER_COPY = (
 class Testimony(msgspec.Struct, frozen=True, kw_only=True):
     """What a witness knows. Its log holds no change to these seats that it has not applied."""
 
-    seats: frozenset[int]
+    etcd_members: frozenset[int] = msgspec.field(name="seats")
     """The ids of the voters, one for each member."""
-    vacancies: int
+    placeholder_members: int = msgspec.field(name="vacancies")
     committed: tuple[int, int]
     """The term and index of the last entry that it knows to be committed."""
 
@@ -65,11 +65,11 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     """Its bundle says that it has voted before."""
     members: tuple[Server, ...] = ()
     """Those that it waits for. While seats move, they are more than any one bundle names."""
-    history: int = 0
+    etcd_cluster_id: int = msgspec.field(default=0, name="history")
     """That of its data folder, if it has one."""
     token: str = ""
     """With which it founds etcd, or would."""
-    applied: Landmarks | None = None
+    applied: EpochMarkers | None = None
     noted: CommitNote | None = None
 
     @property
@@ -77,17 +77,19 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
         return self.disk.position if self.disk else (-1, -1)
 
     @property
-    def opening(self) -> int | None:
-        return self.applied.opening if self.applied else None
+    def install_epoch(self) -> int | None:
+        return self.applied.install_epoch if self.applied else None
 
-    def has_logged(self, landmark: int | None) -> bool:
-        return self.disk is not None and landmark in self.disk.landmarks
+    def has_logged(self, epoch_marker: int | None) -> bool:
+        return self.disk is not None and epoch_marker in self.disk.epoch_markers
 
-    def lacks(self, theirs: Landmarks | None) -> bool:
+    def lacks(self, theirs: EpochMarkers | None) -> bool:
         if not (self.applied and theirs):
             return False
         is_closed = (
-            self.opening is None and theirs.opening is not None and not self.has_logged(theirs.opening)
+            self.install_epoch is None
+            and theirs.install_epoch is not None
+            and not self.has_logged(theirs.install_epoch)
         )
         return is_closed or (self.applied.recovery < theirs.recovery and not self.has_logged(theirs.recovery))
 
@@ -119,10 +121,12 @@ def founding_token(reports: Mapping[str, Report]) -> str:
 
 def mixed_histories(reports: Mapping[str, Report]) -> str | None:
     """What an operator must decide, or None if the disks are of one history."""
-    holders = _holders({name: report.history or None for name, report in reports.items()})
+    holders = _holders({name: report.etcd_cluster_id or None for name, report in reports.items()})
     if len(holders) < 2:
-        latest = max((report.opening or 0 for report in reports.values()), default=0)
-        holders = _holders({n: latest if r.has_logged(latest) else r.opening for n, r in reports.items()})
+        latest = max((report.install_epoch or 0 for report in reports.values()), default=0)
+        holders = _holders(
+            {n: latest if r.has_logged(latest) else r.install_epoch for n, r in reports.items()}
+        )
     if len(holders) < 2:
         return None
     groups = "; another on ".join(map(", ".join, holders))
@@ -159,11 +163,11 @@ def failing_freshest(reports: Mapping[str, Report], member_count: int) -> str | 
     )
 
 
-def _holders(histories: Mapping[str, int | None]) -> Collection[list[str]]:
+def _holders(etcd_cluster_ids: Mapping[str, int | None]) -> Collection[list[str]]:
     holders: dict[int, list[str]] = {}
-    for name, history in sorted(histories.items()):
-        if history is not None:
-            holders.setdefault(history, []).append(name)
+    for name, etcd_cluster_id in sorted(etcd_cluster_ids.items()):
+        if etcd_cluster_id is not None:
+            holders.setdefault(etcd_cluster_id, []).append(name)
     return holders.values()
 
 
@@ -201,7 +205,9 @@ def obstacle(
             "Start every server, or run `switchback recover` if one is gone for good"
         )
     if is_new(reports):
-        if emptied := sorted(name for name, report in reports.items() if report.had_data or report.history):
+        if emptied := sorted(
+            name for name, report in reports.items() if report.had_data or report.etcd_cluster_id
+        ):
             return (
                 f"no server has etcd's data, which {', '.join(emptied)} once had. Put it back, or make it "
                 "anew from the packs with `switchback rebuild`. To start empty, empty the data folder of "
@@ -241,12 +247,12 @@ def obstacle(
 def _loss(reports: Mapping[str, Report], voters: Collection[str]) -> str | None:
     """Why a commit may be in none of the logs. Only voters count as emptied: others may never have run."""
     freshest = max(report.position for report in reports.values() if not report.damaged)
-    histories = {report.disk.cluster_id for report in reports.values() if report.disk}
+    etcd_cluster_ids = {report.disk.cluster_id for report in reports.values() if report.disk}
     recovery = max((report.applied.recovery for report in reports.values() if report.applied), default=0)
     notes = [report.noted for report in reports.values() if report.noted]
     # What an earlier note has beyond these logs is what `recover` gave up.
     notes = [note for note in notes if note.recovery is None or note.recovery >= recovery]
-    if any(note.history in histories and note.position > freshest for note in notes):
+    if any(note.etcd_cluster_id in etcd_cluster_ids and note.position > freshest for note in notes):
         return OLDER_COPY
     emptied = sorted(name for name in voters if name in reports and not reports[name].disk)
     if len(emptied) <= len(voters) // 2:
@@ -259,20 +265,25 @@ def _loss(reports: Mapping[str, Report], voters: Collection[str]) -> str | None:
 
 def _doubt(me: str, reports: Mapping[str, Report], absent: str) -> str | None:
     """Why the witnesses do not make up for the absent, or None if they do."""
-    witnesses = [(report.testimony, report.position) for report in reports.values() if report.testimony]
-    known = witnesses[0][0] if witnesses else None
+    unbroken_members = [
+        (report.testimony, report.position) for report in reports.values() if report.testimony
+    ]
+    known = unbroken_members[0][0] if unbroken_members else None
     if (
         known is None
-        or any(testimony.seats != known.seats for testimony, _ in witnesses)
-        or len(known.seats) - min(t.vacancies for t, _ in witnesses) - len(witnesses) > len(known.seats) // 2
+        or any(testimony.etcd_members != known.etcd_members for testimony, _ in unbroken_members)
+        or len(known.etcd_members)
+        - min(t.placeholder_members for t, _ in unbroken_members)
+        - len(unbroken_members)
+        > len(known.etcd_members) // 2
     ):
         return f"{absent} may hold the newest writes"
     mine = reports.get(me) or Report()
     has_commits = all(
         mine.position >= position or testimony.committed <= mine.position < (testimony.committed[0] + 1, 0)
-        for testimony, position in witnesses
+        for testimony, position in unbroken_members
     )
-    if mine.damaged or not (mine.disk and mine.disk.member_id in known.seats and has_commits):
+    if mine.damaged or not (mine.disk and mine.disk.member_id in known.etcd_members and has_commits):
         return (
             f"this disk is empty, out of date or damaged, so it must not start while {absent} may still run"
         )

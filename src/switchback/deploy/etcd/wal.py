@@ -16,7 +16,7 @@ import google_crc32c
 import msgspec
 from blake3 import blake3
 
-from switchback.deploy.etcd.landmarks import logged_in
+from switchback.deploy.etcd.epoch_markers import logged_in
 
 _METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = 1, 2, 3, 4, 5
 _PLAIN_ENTRY = b"\x08\x00", b"\x10"
@@ -34,11 +34,11 @@ class Disk(msgspec.Struct, frozen=True):
     members_changed_by: int = 0
     """No entry after this index changes the list of members."""
     cluster_id: int = 0
-    landmarks: frozenset[int] = frozenset()
+    epoch_markers: frozenset[int] = msgspec.field(default=frozenset(), name="landmarks")
     """The dates of those in its last file."""
 
     @property
-    def history(self) -> int:
+    def etcd_cluster_id(self) -> int:
         """See `history`. 0 if the log shows no election: term 1 holds only the founding list of members."""
         return self.cluster_id if self.position[0] > 1 else 0
 
@@ -51,7 +51,7 @@ class _Contents(NamedTuple):
     snapshot: tuple[int, int]
     last_entry: tuple[int, int] | None
     members_changed_by: int
-    landmarks: frozenset[int]
+    epoch_markers: frozenset[int]
 
 
 class _Frame(NamedTuple):
@@ -77,7 +77,7 @@ def read_disk(data_dir: Path) -> Disk | None:
         snapshot = max(snapshot, contents.snapshot)
         if contents.last_entry:
             position = max(snapshot, contents.last_entry)
-            return Disk(member_id, position, contents.members_changed_by, cluster_id, contents.landmarks)
+            return Disk(member_id, position, contents.members_changed_by, cluster_id, contents.epoch_markers)
     return Disk(member_id, snapshot, snapshot[1], cluster_id) if files else None
 
 
@@ -121,7 +121,7 @@ def _digest(file: Path) -> bytes:
 
 
 def _parse(file: Path) -> _Contents:
-    ids, entry, snapshot, changed_by, landmarks = None, None, (0, 0), 0, frozenset[int]()
+    ids, entry, snapshot, changed_by, epoch_markers = None, None, (0, 0), 0, frozenset[int]()
     for kind, data in _records(file):
         if kind == _METADATA:
             ids = _fields(data).get(1, 0), _fields(data).get(2, 0)
@@ -131,12 +131,12 @@ def _parse(file: Path) -> _Contents:
             elif entry is None:
                 changed_by = _fields(data)[3] - 1  # Earlier files are not read.
             entry = data  # The last, not the greatest: a later record overwrites earlier ones.
-            landmarks |= logged_in(data)
+            epoch_markers |= logged_in(data)
         elif kind == _SNAPSHOT:
             fields = _fields(data)
             snapshot = max(snapshot, (fields.get(2, 0), fields.get(1, 0)))
     last_entry = None if entry is None else (_fields(entry)[2], _fields(entry)[3])
-    return _Contents(ids, snapshot, last_entry, changed_by, landmarks)
+    return _Contents(ids, snapshot, last_entry, changed_by, epoch_markers)
 
 
 def _records(file: Path) -> Iterator[tuple[int, bytes]]:

@@ -92,11 +92,11 @@ class Debts(msgspec.Struct, array_like=True):
         if len(self.ended) > MAX_ENDED:
             self._make_room()
 
-    def hand_on(self, place: str, heir: str) -> None:
+    def hand_on(self, place: str, successor: str) -> None:
         """Those that hold the second place may pay for the first from now on."""
         for each in (*self.live.values(), *self.ended.values()):
             if each.place == place:
-                each.place = heir
+                each.place = successor
                 self.changes += 1
 
     def forgive(self, node: str) -> set[str]:

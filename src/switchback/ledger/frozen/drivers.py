@@ -263,23 +263,23 @@ class Drivers(msgspec.Struct, array_like=True):
         if not others:
             return
         # The very next to have come, since a later one may be needed for that one in turn.
-        heir = min(others, key=lambda name: (others[name].from_us < place.from_us, others[name].from_us))
-        if heir in self.absent and self.absent[heir].until_us < driver.until_us:
-            key, heir = heir, key
-        self.places[heir].absorb(self._fill(key, heir, plans))
-        hand_on(key, heir)
+        successor = min(others, key=lambda name: (others[name].from_us < place.from_us, others[name].from_us))
+        if successor in self.absent and self.absent[successor].until_us < driver.until_us:
+            key, successor = successor, key
+        self.places[successor].absorb(self._fill(key, successor, plans))
+        hand_on(key, successor)
 
-    def _fill(self, key: str, heir: str, plans: Sequence[BlockPlan]) -> Place:
+    def _fill(self, key: str, successor: str, plans: Sequence[BlockPlan]) -> Place:
         place, driver = self.places[key], self._drop_absent(key)
         for plan in plans:
             if self._is_missed(driver, plan.experiment):
-                self.record.add(plan, (driver.until_us, self.places[heir].from_us))
-        self._pass_on(driver, heir)
+                self.record.add(plan, (driver.until_us, self.places[successor].from_us))
+        self._pass_on(driver, successor)
         return place
 
     def _pass_on(self, driver: _Driver, key: str) -> None:
-        for heir in filter(None, [self.absent.get(key), *map(self.live.get, self.places[key].holders)]):
-            heir.drove = list(dict.fromkeys([*driver.drove, *heir.drove]))[-MAX_GROUPS:]
+        for successor in filter(None, [self.absent.get(key), *map(self.live.get, self.places[key].holders)]):
+            successor.drove = list(dict.fromkeys([*driver.drove, *successor.drove]))[-MAX_GROUPS:]
 
     def _note_tokens(self, stream: str, driver: _Driver, launch: Launch, at_us: int, hand_on: HandOn) -> None:
         self.tokens_us[launch.command], driver.place = at_us, ""

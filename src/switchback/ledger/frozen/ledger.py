@@ -5,7 +5,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from switchback.ledger import calls, long_requests, sealing
+from switchback.ledger import calls, sealing
 from switchback.ledger.columns import Run
 from switchback.ledger.frozen import appliers, sources
 from switchback.ledger.frozen.state import OldState
@@ -13,7 +13,7 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.old_seals import MAX_GONE_IN_FORMAT_2
 from switchback.ledger.records import Deliver, Join, Mark, Split, Upgrade
 from switchback.ledger.rewind import clamp_times, rewind
-from switchback.ledger.seal import Doubt, Gone, Missing
+from switchback.ledger.seal import Gone, Missing, UnconfirmedSpan
 from switchback.ledger.tally import Tally
 from switchback.schedule.plan import BlockPlan
 from switchback.spans import Spans, union
@@ -27,7 +27,7 @@ class OldLedger(Ledger):
     def checkpoint(self) -> bytes:
         raise TypeError("only a migrated ledger can be stored")
 
-    def doubts(self, plan: BlockPlan) -> tuple[Doubt, ...]:
+    def doubts(self, plan: BlockPlan) -> tuple[UnconfirmedSpan, ...]:
         return self.state.targets.doubts(plan, self.driver_doubts(plan), before_format_7=True)
 
     def driver_doubts(self, plan: BlockPlan) -> Spans:
@@ -55,8 +55,6 @@ class OldLedger(Ledger):
 
     def _take_node_report(self, record: Deliver, batch: Batch, runs: list[Run], shift_us: int) -> None:
         state, stream = self.state, self.state.roster.streams[batch.stream]
-        if state.format > 3:
-            long_requests.note(state.tallies, runs, shift_us)
         if (cache := batch.cache) is None:
             return
         calls.note(state, cache, batch.stream)

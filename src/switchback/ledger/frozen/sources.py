@@ -83,9 +83,9 @@ def _awaits_forerunner(state: State, key: str, owner: Owner) -> bool:
     return before.ended_us is None and without_machine(key) == beside_host(before.node)
 
 
-def _cut_gaps(stream: RosterEntry, heir_from_us: int) -> None:
+def _cut_gaps(stream: RosterEntry, successor_from_us: int) -> None:
     stream.gaps = tuple(
-        msgspec.structs.replace(gap, to_us=min(gap.to_us, max(heir_from_us, gap.from_us)))
+        msgspec.structs.replace(gap, to_us=min(gap.to_us, max(successor_from_us, gap.from_us)))
         for gap in stream.gaps
     )
 
@@ -113,11 +113,11 @@ def release(state: State, stream_id: str) -> None:
     for name in _key(state, stream.node), _server_of(stream):
         if (owner := state.roster.owners.get(name)) and owner.stream == stream_id:
             owner.ended_us = stream.ended_us
-    for name, heir in state.roster.owners.items() if state.format > 3 else ():
-        if heir.before == stream_id and without_machine(name) == beside_host(stream.node):
-            if stream.watermark_us <= heir.from_us:  # Or else they ran side by side, on two machines.
-                _cut_gaps(stream, heir.from_us)
-            heir.before = None
+    for name, successor in state.roster.owners.items() if state.format > 3 else ():
+        if successor.before == stream_id and without_machine(name) == beside_host(stream.node):
+            if stream.watermark_us <= successor.from_us:  # Or else they ran side by side, on two machines.
+                _cut_gaps(stream, successor.from_us)
+            successor.before = None
 
 
 def reads_another_process(state: State, stream: RosterEntry) -> bool:

@@ -2,30 +2,12 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, MutableMapping
-from types import FrameType
 from typing import Any
 
 Message = MutableMapping[str, Any]
 Receive = Callable[[], Awaitable[Message]]
 
 MAX_AHEAD_BYTES = 1 << 20
-SERVERS = ("uvicorn", "hypercorn", "granian")
-NEVER_READ = {
-    "fastapi.applications",
-    "starlette.applications",
-    *(
-        f"starlette.middleware.{name}"
-        for name in ("errors", "cors", "gzip", "httpsredirect", "sessions", "trustedhost")
-    ),
-}
-"""The modules of layers that only pass `receive` on. `add_middleware` puts ours beneath the first three."""
-
-
-def is_server(caller: FrameType | None) -> bool:
-    """A message cannot be put back, so nothing is read ahead beneath a layer that may want it."""
-    while caller and caller.f_globals.get("__name__") in NEVER_READ:
-        caller = caller.f_back
-    return caller is not None and caller.f_globals.get("__name__", "").partition(".")[0] in SERVERS
 
 
 class ReadAhead:

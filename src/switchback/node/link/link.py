@@ -152,7 +152,7 @@ class Link(LinkState):
         return True
 
     async def run(self) -> None:
-        """Return once the spool has ended and its Close is committed, or a courier can do no more."""
+        """Return once the spool has ended and its Close is committed, or a forwarder can do no more."""
         try:
             await self._keep_talking()
         finally:
@@ -173,7 +173,7 @@ class Link(LinkState):
                 return
             if last.code != "forked":
                 await self._refused(last)
-            elif self.sender is Sender.COURIER:
+            elif self.sender is Sender.FORWARDER:
                 while entry := self.spool.backlog.first():
                     self.spool.discard(entry)
                 return
@@ -184,16 +184,16 @@ class Link(LinkState):
         origin, now_us = self.spool.origin, self._clock.monotonic_us()
         session, frames = Session(self, now_us), FrameReader(FROM_SERVER, MAX_GRANT_BYTES)
         who = wire.PROTOCOL, self._token, self.cluster, origin.stream, origin.node, origin.role
-        age_us, courier = max(0, now_us - self.born_us), self.sender is Sender.COURIER
-        fleet_us = self.fix and self.fix.at(now_us).middle_us
+        age_us, is_forwarder = max(0, now_us - self.born_us), self.sender is Sender.FORWARDER
+        fleet_us = self.time_bounds and self.time_bounds.at(now_us).middle_us
         # A reboot has shown that the process is dead. A source is in the same place as its agent.
-        place = self._place() if self.same_clock and not courier and origin.role != "source" else ""
+        place = self._place() if self.same_clock and not is_forwarder and origin.role != "source" else ""
         progress, seq = self.spool.progress, self.spool.unanswered_seq
         answered = None
         if progress.granted:
             answered = wire.Answered(progress.answered_seq, *progress.granted, progress.ack_signature)
         hello = wire.Hello(
-            *who, age_us, seq, courier=courier, fleet_us=fleet_us, place=place, answered=answered
+            *who, age_us, seq, is_forwarder=is_forwarder, fleet_us=fleet_us, place=place, answered=answered
         )
         self._open, self.introduced = (session, connection), True
         looking: asyncio.Task[None] | None = None
@@ -220,7 +220,7 @@ class Link(LinkState):
                 if last:
                     return last
                 self.poke()
-                if courier and session.passed_on:
+                if is_forwarder and session.passed_on:
                     return wire.Closed()
             raise ConnectionError("the server hung up, or fell silent")
         except ConnectionError:

@@ -10,7 +10,7 @@ import logging
 from collections import deque
 from typing import NamedTuple
 
-from switchback.clock import SECOND_US, Fix, Interval, drift_us
+from switchback.clock import SECOND_US, Interval, TimeBounds, drift_us
 from switchback.errors import FormatError
 from switchback.node.dating import SET_BACK_US, Dating, is_exact
 from switchback.node.link.patience import Patience
@@ -64,7 +64,7 @@ class Session:
         """Before a Renew that has no answer is repeated."""
         self._receipts: CacheReport | None = None
         """The last that went in a Renew."""
-        self._pongs = QUICK_PINGS - 1 if link.fix else 0
+        self._pongs = QUICK_PINGS - 1 if link.time_bounds else 0
         self._pinged_us = self._vague_pongs = 0
         self._pinged_seq: int | None = None
         """The next batch to be cut when the last Ping was sent, until that is answered."""
@@ -108,7 +108,7 @@ class Session:
             took_us = now_us - self.patience.owed_us - COMMIT_TICK_US
             link.slowness = min(link.slowness, max(1, 1 + 2 * took_us // (sent_bytes * UPLOAD_US_PER_BYTE)))
         self.patience.owed_us = now_us if self._flying or self._closing else FOREVER_US
-        if not self.acked and link.sender is not Sender.COURIER:
+        if not self.acked and link.sender is not Sender.FORWARDER:
             self._renew_us = min(self._renew_us, now_us + self.patience.answer_within_us)
         if self.next_seq is None or self.next_seq <= ack.next_seq:
             self._start_from(ack.next_seq)
@@ -141,12 +141,12 @@ class Session:
         if pong.sent_us > now_us or not 0 <= pong.low_us <= pong.high_us < FOREVER_US // 2:
             raise FormatError("a Pong has impossible times")
         sent_us = min(pong.sent_us + max(0, pong.held_us - drift_us(pong.held_us)), now_us)
-        fix = link.fix_keeper.observe(sent_us, Interval(pong.low_us, pong.high_us), now_us)
-        link.spool.see_fix(fix)
+        time_bounds = link.time_bounds_keeper.observe(sent_us, Interval(pong.low_us, pong.high_us), now_us)
+        link.spool.see_time_bounds(time_bounds)
         trip_us = now_us - sent_us
         self.patience.measure(pong.behind_us, trip_us)
         if pong.sent_us == self._pinged_us and self._pinged_seq is not None:
-            self._vague_pongs = 0 if is_exact(trip_us, fix) else self._vague_pongs + 1
+            self._vague_pongs = 0 if is_exact(trip_us, time_bounds) else self._vague_pongs + 1
             if not 0 < self._vague_pongs < QUICK_PINGS:
                 link.checked_seq = self._pinged_seq
             self._last_trip, self._pinged_seq = (self._pinged_seq, trip_us), None
@@ -154,9 +154,11 @@ class Session:
         self._pongs, link.wary = self._pongs + 1, False
         if self._pongs < QUICK_PINGS:
             self._ping_us = now_us
-        if link.fix_keeper.may_lag_us:  # Its grants may count as expired until a later Pong ends that.
-            self._ping_us = min(self._ping_us, link.fix_keeper.settled_us)
-        link.listener.on_fix(fix)
+        if (
+            link.time_bounds_keeper.may_lag_us
+        ):  # Its grants may count as expired until a later Pong ends that.
+            self._ping_us = min(self._ping_us, link.time_bounds_keeper.settled_us)
+        link.listener.on_time_bounds(time_bounds)
 
     def _on_grant(self, grant: wire.Grant, now_us: int) -> None:
         link, wait_us = self._link, RENEW_INTERVAL_US
@@ -166,7 +168,9 @@ class Session:
                 wait_us = min(wait_us, experiment.lease_us // 3)  # Its blocks reach only a lease ahead.
                 if experiment.suspended:  # The grant that lifts it comes unasked.
                     continue
-                left_us = experiment.expires_us - link.fix.at(now_us).high_us if link.fix else 0
+                left_us = (
+                    experiment.expires_us - link.time_bounds.at(now_us).high_us if link.time_bounds else 0
+                )
                 wait_us = min(wait_us, left_us // 2 if left_us > 0 else SECOND_US)
             self._lease_is_long = wait_us >= BATCH_INTERVAL_US
             self.renew_within(max(wait_us, 50_000), now_us)
@@ -177,7 +181,7 @@ class Session:
 
     @property
     def passed_on(self) -> bool:
-        """Whether a courier has done all that it can."""
+        """Whether a forwarder has done all that it can."""
         return self.acked and not self._flying and (self._gap or not self._link.spool.backlog.entries)
 
     @property
@@ -237,8 +241,12 @@ class Session:
     @property
     def _is_vague(self) -> bool:
         """A time that is behind would not contradict so wide a fix."""
-        fix = self._link.fix
-        return bool(fix and self._pongs < QUICK_PINGS and fix.then.high_us - fix.then.low_us > SET_BACK_US)
+        time_bounds = self._link.time_bounds
+        return bool(
+            time_bounds
+            and self._pongs < QUICK_PINGS
+            and time_bounds.then.high_us - time_bounds.then.low_us > SET_BACK_US
+        )
 
     def _renew(self, now_us: int, can_wait: bool) -> wire.Renew:
         """It also plans the next, in case this one has no answer."""
@@ -264,7 +272,7 @@ class Session:
 
     def _add_batches(self, messages: list[wire.Message], now_us: int) -> None:
         link, spool = self._link, self._link.spool
-        if self.next_seq is None or link.fix is None or self._closing:
+        if self.next_seq is None or link.time_bounds is None or self._closing:
             return
         while self.next_seq < spool.progress.next_seq:
             if self._flying_bytes >= self._credit_bytes:
@@ -272,11 +280,11 @@ class Session:
             entry = spool.backlog.entries.get(self.next_seq)
             if entry and entry.own_time and self._pongs < QUICK_PINGS:
                 return  # The shift is for good, and a first round trip can be slow by seconds.
-            if self._gap and (self._flying or link.sender is Sender.COURIER):
+            if self._gap and (self._flying or link.sender is Sender.FORWARDER):
                 return  # An Ack from beyond a gap says nothing of the batches before it.
-            if (terms := self._clock_terms(entry, link.fix, now_us)) is None:
+            if (terms := self._clock_terms(entry, link.time_bounds, now_us)) is None:
                 if self._pinged_seq is None:
-                    soonest_us = max(self._pinged_us + PING_GAP_US, link.fix_keeper.settled_us)
+                    soonest_us = max(self._pinged_us + PING_GAP_US, link.time_bounds_keeper.settled_us)
                     self._ping_us = min(self._ping_us, soonest_us)
                 return
             data = spool.backlog.read(entry) if entry else None
@@ -285,7 +293,7 @@ class Session:
                 if entry.count:
                     self._idle_from_us = now_us + BATCH_INTERVAL_US
                     self._ping_us = min(self._ping_us, self._usual_ping_us)
-                data = smaller_copy(data, self._rounding, entry.floor_us, link.fix.at(now_us).low_us)
+                data = smaller_copy(data, self._rounding, entry.floor_us, link.time_bounds.at(now_us).low_us)
                 self._flying.append((entry.seq, len(data)))
                 self._flying_bytes += len(data)
                 blocks = self._flying_bytes >= self._credit_bytes and self.next_seq < spool.progress.next_seq
@@ -307,23 +315,23 @@ class Session:
             elif entry:
                 spool.discard(entry)
             self._gap = not data
-        if spool.progress.ended and self.acked and link.sender is not Sender.COURIER:
+        if spool.progress.ended and self.acked and link.sender is not Sender.FORWARDER:
             if spool.progress.lost or self._gap:
-                messages.append(wire.Close(link.fix.at(now_us).high_us))
+                messages.append(wire.Close(link.time_bounds.at(now_us).high_us))
             else:
                 messages.append(wire.Close(None, spool.progress.next_seq, spool.progress.checksum))
             self._closing = True
 
-    def _clock_terms(self, entry: Entry | None, fix: Fix, now_us: int) -> _ClockTerms | None:
+    def _clock_terms(self, entry: Entry | None, time_bounds: TimeBounds, now_us: int) -> _ClockTerms | None:
         """None if the batch must wait for a round trip."""
         link = self._link
         if entry is None or entry.dating is None:
             return _ClockTerms(False)
-        latest_us = fix.at(now_us).high_us
+        latest_us = time_bounds.at(now_us).high_us
 
         def fails(dating: Dating) -> bool:
             if link.same_clock:
-                return dating.contradicted_by(fix)
+                return dating.contradicted_by(time_bounds)
             return dating.deadline_us - latest_us <= self.patience.answer_within_us
 
         failed, dating = entry.dating.parted(fails)
@@ -332,7 +340,7 @@ class Session:
         by_deadline = _ClockTerms(bool(failed), dating.deadline_us, failed)
         if not link.same_clock:
             return by_deadline
-        if fix.monotonic_us < link.fix_keeper.settled_us:
+        if time_bounds.monotonic_us < link.time_bounds_keeper.settled_us:
             return None
         cut_before_seq, trip_us = self._last_trip
         # A slow round trip can hide an error as long as itself, which is harmless far from a block's edge.

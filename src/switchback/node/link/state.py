@@ -8,9 +8,9 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from switchback.clock import Fix
+from switchback.clock import TimeBounds
 from switchback.errors import FormatError
-from switchback.node.dating import FixKeeper
+from switchback.node.dating import TimeBoundsKeeper
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import halted_at
 from switchback.timing import BATCH_INTERVAL_US, batch_interval_us
@@ -26,12 +26,12 @@ class Sender(Enum):
     """The stream's own process."""
     ADOPTER = auto()
     """It knows that the stream has ended, and closes it."""
-    COURIER = auto()
+    FORWARDER = auto()
     """The stream may be alive elsewhere. It passes on batches up to the first that it lacks, and leaves."""
 
 
 class Listener(Protocol):
-    def on_fix(self, fix: Fix) -> None: ...
+    def on_time_bounds(self, time_bounds: TimeBounds) -> None: ...
 
     def on_grant(self, grant: Grant) -> None: ...
 
@@ -44,7 +44,7 @@ class LinkState:
     listener: Listener
     random: Random
     sender: Sender
-    fix_keeper: FixKeeper = field(default_factory=FixKeeper)
+    time_bounds_keeper: TimeBoundsKeeper = field(default_factory=TimeBoundsKeeper)
     grant: Grant | None = None
     granted_us: int = 0
     longest_interval_us: int = BATCH_INTERVAL_US
@@ -69,8 +69,8 @@ class LinkState:
     """When a server last told of each."""
 
     @property
-    def fix(self) -> Fix | None:
-        return self.fix_keeper.fix
+    def time_bounds(self) -> TimeBounds | None:
+        return self.time_bounds_keeper.time_bounds
 
     @property
     def awaited(self) -> bool:
@@ -89,7 +89,7 @@ class LinkState:
     @property
     def interval_us(self) -> int:
         """Between batches. Without a grant, its blocks may be of any length."""
-        blocks_us = [each.block_us for each in self.grant.experiments] if self.grant else [0]
+        blocks_us = {each.block_us for each in self.grant.experiments} if self.grant else [0]
         return batch_interval_us(self.longest_interval_us, blocks_us)
 
     def take_grant(self, grant: Grant, now_us: int) -> bool:
@@ -108,7 +108,11 @@ class LinkState:
             raise FormatError("a grant has an impossible schedule")
         if grant.stream != self.spool.origin.stream:
             return False
-        held = self.grant if self.grant and len({grant.opening, self.grant.opening} - {None}) < 2 else None
+        held = (
+            self.grant
+            if self.grant and len({grant.install_epoch, self.grant.install_epoch} - {None}) < 2
+            else None
+        )
         if held and grant.revision < held.revision:
             self.take_halts(_stops(grant), now_us)
             return False
@@ -131,7 +135,7 @@ class LinkState:
 
     def _with_halts(self, grant: Grant, names: Collection[str], now_us: int) -> Grant:
         known = {one.name: one for one in self.grant.experiments if one.halted} if self.grant else {}
-        instant_us = self.fix.at(now_us).low_us if self.fix else 0
+        instant_us = self.time_bounds.at(now_us).low_us if self.time_bounds else 0
         experiments = (
             known.get(one.name) or halted_at(one, instant_us) if one.name in names and not one.halted else one
             for one in grant.experiments
@@ -143,7 +147,9 @@ class LinkState:
 
     def _hold(self, grant: Grant, now_us: int) -> None:
         self.grant, self.granted_us = grant, now_us
-        self.spool.progress.granted = None if grant.opening is None else (grant.opening, grant.revision)
+        self.spool.progress.granted = (
+            None if grant.install_epoch is None else (grant.install_epoch, grant.revision)
+        )
         self.listener.on_grant(grant)
 
 

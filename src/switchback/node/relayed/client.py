@@ -15,6 +15,7 @@ import msgspec
 
 from switchback.clock import Interval
 from switchback.node.child import REREAD_US
+from switchback.node.closing import goodbye_s, is_held_open, once_ended
 from switchback.node.parent_watch import ParentWatch
 from switchback.node.pending_children import PendingChildren, Tie, untie
 from switchback.node.relayed import protocol
@@ -26,7 +27,7 @@ from switchback.node.runtime import Runtime
 from switchback.node.spool.page import Note
 from switchback.node.spool.recorder import RowSink
 from switchback.node.stamper import Choice
-from switchback.node.stream import Stats, goodbye_s
+from switchback.node.stream import Stats
 from switchback.wire.limits import MAX_LABEL_CHARACTERS
 from switchback.wire.stamp import Arm, Stamp, Status
 
@@ -142,7 +143,7 @@ class RelayClient(Running):
         while key != (file, number := file.table_number):
             body = number and file.unframed(protocol.table_at(number))  # On a full tmpfs, a hole is SIGBUS.
             key, table = self._table = (file, number), _table_decoder.decode(body) if body else _NO_TABLE
-            if table.spans:
+            if table.signing_keys or table.caller_keys:
                 self._source.signing_keys, self._source.caller_keys = table.signing_keys, table.caller_keys
         for span in table.spans:
             if (until_ns := min(span.until_ns, trusted_until_ns) - lead_ns) > own_ns:
@@ -284,8 +285,12 @@ class RelayClient(Running):
         self._has_crashed |= not (self._closing or self.is_unused)
 
     def now(self) -> Interval | None:
-        fix, file = self._posted()[0].fix or self._table[1].fix, self._recorder.file
-        return fix.at(self._clock.monotonic_us() + file.lead_ns // 1000) if fix and file else None
+        time_bounds, file = self._posted()[0].time_bounds or self._table[1].time_bounds, self._recorder.file
+        return (
+            time_bounds.at(self._clock.monotonic_us() + file.lead_ns // 1000)
+            if time_bounds and file
+            else None
+        )
 
     def stats(self) -> Stats:
         connection = self.connection
@@ -331,18 +336,13 @@ class RelayClient(Running):
         self.open = False
         self._is_exiting |= at_exit
         self._closing = self._closing or asyncio.create_task(self._close(timeout_s))
-        if self._owes_control():
-            await asyncio.wait([self._closing], timeout=timeout_s)
-        if self._owes_control() and not self._closing.done():
+        if await is_held_open(self._closing, self._owes_control, timeout_s):
             _log.warning("The node stays open until on_flip has restored control.")
             return False
         return await asyncio.shield(self._closing)
 
     def once_closed(self, work: Callable[[], object]) -> None:
-        if self._closing and not self._closing.done():
-            self._closing.add_done_callback(lambda _: work())
-        else:
-            work()
+        once_ended(self._closing, work)
 
     def _owes_control(self) -> bool:
         return not self._is_exiting and bool(self._pending_controls or self.pending_children.controls())

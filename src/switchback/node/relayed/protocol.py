@@ -6,13 +6,14 @@ from zlib import crc32
 
 import msgspec
 
-from switchback.clock import Fix
+from switchback import formats
+from switchback.clock import TimeBounds
 from switchback.node.guarded_map import GuardedMap
 from switchback.node.shared_memory import Word, unframed
 from switchback.wire.limits import Count, Label, Name
 from switchback.wire.node_report import Names
 
-PROTOCOL = 1
+PROTOCOL = formats.RELAY_PROTOCOL
 SOCKET_NAME = "socket"
 WAITING_NAME = "waiting"
 MAGIC = b"SWRELAY1"
@@ -101,14 +102,18 @@ class PostedSpan(msgspec.Struct):
     until_ns: int
     stamps: list[tuple[str, int, int, int, int]]
     choices: list[int]
+    fingerprints: bytes = b""
+    """Of those stamps, for baggage."""
 
 
 class PostedTable(msgspec.Struct):
     choices: list[PostedChoice] = []
     spans: list[PostedSpan] = []
-    fix: Fix | None = None
+    time_bounds: TimeBounds | None = msgspec.field(default=None, name="fix")
     signing_keys: tuple[bytes, ...] = ()
     caller_keys: tuple[bytes, ...] = ()
+    fleet_lead_us: int | None = None
+    """Fleet time less the relay's clock, roughly."""
 
 
 class Line(msgspec.Struct, frozen=True, tag=str.lower):

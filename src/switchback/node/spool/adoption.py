@@ -13,7 +13,7 @@ last batch tells of that if it can have a number, and otherwise Close does.
 
 import contextlib
 
-from switchback.clock import SECOND_US, Fix
+from switchback.clock import SECOND_US, TimeBounds
 from switchback.node.child_roster import ROSTER_BYTES, ROSTER_NAME, ChildRoster
 from switchback.node.dating import VAGUE_US
 from switchback.node.link.config import LinkConfig
@@ -63,9 +63,9 @@ class Orphan:
         self._ran_another_program = EXEC_NAME in folder.names()
         self._server_seq: int | None = None
         self._treated: list[str] = []
-        self._courier = not (self.known_dead or spool.progress.ended)
+        self._is_forwarder = not (self.known_dead or spool.progress.ended)
         self._link = Link(
-            link_config, spool, self, born_us, Sender.COURIER if self._courier else Sender.ADOPTER
+            link_config, spool, self, born_us, Sender.FORWARDER if self._is_forwarder else Sender.ADOPTER
         )
         self._link.same_clock = self._same_boot
 
@@ -73,31 +73,33 @@ class Orphan:
         """Send all that may be sent. True if the spool has no batch left that the servers could use."""
         if not self.spool.progress.ended:
             self._treated = await left_on_treatment(self.spool.folder)
-        if self.spool.backlog.entries or self.spool.backlog.answered or not self._courier:
+        if self.spool.backlog.entries or self.spool.backlog.answered or not self._is_forwarder:
             await self._link.run()
-        return not (self._courier and self.spool.backlog.entries)
+        return not (self._is_forwarder and self.spool.backlog.entries)
 
     def on_grant(self, grant: Grant) -> None:
         pass
 
-    def on_fix(self, fix: Fix) -> None:
+    def on_time_bounds(self, time_bounds: TimeBounds) -> None:
         progress, origin = self.spool.progress, self.spool.origin
         if progress.offset_us is None:
             if self._same_boot:
-                progress.offset_us = fix.offset_us
+                progress.offset_us = time_bounds.offset_us
             else:  # The best guess is that the wall clock was as wrong then as it is now.
-                progress.offset_us = origin.own_offset_us + fix.then.middle_us - self._clock.wall_us()
+                progress.offset_us = origin.own_offset_us + time_bounds.then.middle_us - self._clock.wall_us()
         self._end()
 
     def on_ack(self, next_seq: int) -> None:
         """With a vague time every row would be in doubt, so those wait for the next Pong."""
         self._server_seq = next_seq
-        if (fix := self._link.fix) and fix.then.high_us - fix.then.low_us <= 2 * VAGUE_US:
+        if (
+            time_bounds := self._link.time_bounds
+        ) and time_bounds.then.high_us - time_bounds.then.low_us <= 2 * VAGUE_US:
             self._end()
 
     def _end(self) -> None:
         progress = self.spool.progress
-        if progress.ended or self._courier or self._server_seq is None or self._link.fix is None:
+        if progress.ended or self._is_forwarder or self._server_seq is None or self._link.time_bounds is None:
             return
         table = Table()
         if self._server_seq > progress.next_seq:
@@ -112,13 +114,15 @@ class Orphan:
             self._note_death(table)
         else:
             progress.deaths = progress.unrecorded = None
-        report = self._children_s_duties(self._link.fix) if self._treated else None
+        report = self._children_s_duties(self._link.time_bounds) if self._treated else None
         self.spool.cut(table, None, even_if_empty=bool(report), report=report)
 
-    def _children_s_duties(self, fix: Fix) -> CacheReport:
+    def _children_s_duties(self, time_bounds: TimeBounds) -> CacheReport:
         """As the process would have said at its exit. It vouches for nothing since its own last report."""
         origin = self.spool.origin
-        from_us, to_us = (fix.at(each).low_us for each in (origin.born_us, self._clock.monotonic_us()))
+        from_us, to_us = (
+            time_bounds.at(each).low_us for each in (origin.born_us, self._clock.monotonic_us())
+        )
         duties = tuple(Duty(name, (), True) for name in self._treated[:MAX_GROUPS])
         is_cache = origin.role == "cache"
         return CacheReport(driver=DriverReport(0, False, is_cache, from_us, to_us, (), duties, finished=True))

@@ -2,7 +2,7 @@
 
 Apps that stop in order would otherwise take with them the only proof that the servers have since come back
 from older disks (see `server.ingest.rollback`). So each cluster keeps one note beside its spools. The next
-process takes it, and says it to the servers as a courier with no batches.
+process takes it, and says it to the servers as a forwarder with no batches.
 """
 
 import contextlib
@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from switchback.clock import Fix
+from switchback.clock import TimeBounds
 from switchback.node.link.config import LinkConfig
 from switchback.node.link.link import Link
 from switchback.node.link.state import Sender
@@ -32,7 +32,7 @@ class _Note(msgspec.Struct, frozen=True):
 class _Deaf:
     def on_grant(self, grant: Grant) -> None: ...
 
-    def on_fix(self, fix: Fix) -> None: ...
+    def on_time_bounds(self, time_bounds: TimeBounds) -> None: ...
 
     def on_ack(self, next_seq: int) -> None: ...
 
@@ -60,10 +60,10 @@ async def tell(spools: Path, link_config: LinkConfig) -> None:
         spool.progress = Progress(
             next_seq=answered.next_seq,
             answered_seq=answered.next_seq,
-            granted=(answered.opening, answered.revision),
+            granted=(answered.install_epoch, answered.revision),
             ack_signature=answered.signature,
         )
-        link = Link(link_config, spool, _Deaf(), link_config.clock.monotonic_us(), Sender.COURIER)
+        link = Link(link_config, spool, _Deaf(), link_config.clock.monotonic_us(), Sender.FORWARDER)
         link.same_clock = False
         await link.run()
     with contextlib.suppress(OSError):

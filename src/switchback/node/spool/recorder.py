@@ -18,6 +18,8 @@ BURST_BYTES = 128 << 10
 """A page is replaced while it still has this much room, or a quarter of its size if that is more."""
 CUT_BYTES = 1 << 20
 """So many rows make a batch worth sending at once, and a longer cut would hold up flips."""
+MOST_CUT_BYTES = 2 * CUT_BYTES
+"""For a batch that waits for other nodes' turns."""
 
 
 class RowSink(Protocol):
@@ -113,6 +115,14 @@ class Recorder:
         """The request whose row makes the batch large, or reaches the page's reserve, asks for the cut."""
         with self._writing:
             self.page.set_alarm(min(self.page.read_bytes + CUT_BYTES, self._usable_bytes))
+
+    def let_batch_grow(self) -> bool:
+        """To `MOST_CUT_BYTES`. False if the cut was asked for because of anything but `CUT_BYTES`."""
+        with self._writing:
+            if CUT_BYTES <= self.page.unread_bytes < MOST_CUT_BYTES and self.has_room(1):
+                self.page.set_alarm(min(self.page.read_bytes + MOST_CUT_BYTES, self._usable_bytes))
+                return True
+        return False
 
     @property
     def unread_bytes(self) -> int:

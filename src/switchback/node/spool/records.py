@@ -12,7 +12,8 @@ from zlib import crc32
 
 import msgspec
 
-from switchback.clock import Fix
+from switchback import formats
+from switchback.clock import TimeBounds
 from switchback.errors import FormatError
 from switchback.node.dating import Dating
 from switchback.wire.batch import ClientChange, Death, Dropped, OwnSuspension, Unrecorded
@@ -21,7 +22,7 @@ from switchback.wire.limits import Count, Instant, Label, StreamId
 from switchback.wire.messages import Role
 
 MAGIC = b"SWCUT"
-VERSION = 4
+VERSION = formats.SPOOL
 """Earlier ones lack the last fields of `Progress` and `SpooledBatch`, and are read with their defaults."""
 _HEAD = struct.Struct("<5sBII")
 
@@ -63,7 +64,7 @@ class Progress(msgspec.Struct, array_like=True, gc=False):
     """The stream ended with rows that nobody can count."""
     checksum: int | None = None
     """Of the batch before `next_seq`."""
-    fix: Fix | None = None
+    time_bounds: TimeBounds | None = None
     """The oldest under which the rows that are not yet cut were stamped."""
     shared_until_us: Count = 0
     """A clone of this process may have the rows from before this too. On the monotonic clock."""

@@ -15,7 +15,7 @@ from zlib import crc32
 
 import msgspec
 
-from switchback.clock import Fix
+from switchback.clock import TimeBounds
 from switchback.node.dating import EVERY_EXPERIMENT, dating_of, is_set_back, vague_spans_us
 from switchback.node.spool.backlog import Backlog, Entry
 from switchback.node.spool.batching import keep_between, part_by_name, split, to_columns
@@ -69,18 +69,20 @@ class Spool:
         """Sees each cut's rows before they are in batches."""
         self._unproven = 0
         """Acknowledged in answers that were cut short, which have no checksum, since the last whole one."""
-        self._fix: Fix | None = None
+        self._time_bounds: TimeBounds | None = None
         self._was_set_back = False
         """Since the last cut. Its rows then rest on two fixes, of which one is wrong."""
         self._share_bytes = limit_bytes // 16
         folder.limit_bytes = limit_bytes
 
-    def see_fix(self, fix: Fix) -> None:
+    def see_time_bounds(self, time_bounds: TimeBounds) -> None:
         progress = self.progress
-        self._was_set_back |= self._fix is not None and is_set_back(self._fix, fix)
-        self._fix, progress.fix = fix, progress.fix or fix
-        if (progress.watermark_us or 0) > fix.then.high_us:  # A clock was ahead. Rows must not be too.
-            progress.watermark_us = low_us = fix.then.low_us
+        self._was_set_back |= self._time_bounds is not None and is_set_back(self._time_bounds, time_bounds)
+        self._time_bounds, progress.time_bounds = time_bounds, progress.time_bounds or time_bounds
+        if (
+            progress.watermark_us or 0
+        ) > time_bounds.then.high_us:  # A clock was ahead. Rows must not be too.
+            progress.watermark_us = low_us = time_bounds.then.low_us
             earlier_us = self.watermark_at_most_us(self.unanswered_seq)
             progress.taken_back = progress.next_seq, min(low_us, earlier_us or low_us)
 
@@ -90,7 +92,7 @@ class Spool:
 
     def inherit_clock(self, earlier: Progress) -> None:
         """Some rows that it will cut were stamped under an earlier stream, in this boot."""
-        self.progress.offset_us, self.progress.fix = earlier.offset_us, earlier.fix
+        self.progress.offset_us, self.progress.time_bounds = earlier.offset_us, earlier.time_bounds
         self.grants = tuple(ExperimentGrant(*blocks, 0, 0, False, ()) for blocks in earlier.blocks)
 
     def watermark_at_most_us(self, seq: int) -> int | None:
@@ -220,7 +222,7 @@ class Spool:
     def log(self, batches: list[SpooledBatch]) -> bool:
         """Write them as one record, with `progress` as it now stands. False if they are only in memory."""
         if batches:
-            self.progress.fix, self._was_set_back = self._fix, False
+            self.progress.time_bounds, self._was_set_back = self._time_bounds, False
         if not (written := self.backlog.add(Cut(self.origin, self.progress, batches))):
             self.remove_page(self.progress.page)  # Or else an adopter would cut its rows again.
         return written
@@ -234,10 +236,12 @@ class Spool:
 
     def _vague_spans_us(self, groups: list[Rows]) -> dict[str, Spans]:
         """A source's rows stand for spans of time, and it dates them itself."""
-        if (fix := self._fix or self.progress.fix) is None or self.origin.role == "source":
+        if (
+            time_bounds := self._time_bounds or self.progress.time_bounds
+        ) is None or self.origin.role == "source":
             return {}
         ends_us = [rows.times_us[end] for rows in groups if len(rows.times_us) for end in (0, -1)]
-        return vague_spans_us(fix, self.uses, min(ends_us), max(ends_us)) if ends_us else {}
+        return vague_spans_us(time_bounds, self.uses, min(ends_us), max(ends_us)) if ends_us else {}
 
     @property
     def _has_more_to_tell(self) -> bool:
@@ -284,7 +288,9 @@ class Spool:
             batch = msgspec.structs.replace(batch, clients=tuple(clients))
         data = msgspec.msgpack.encode(batch)
         vague_for = (EVERY_EXPERIMENT,) if self._was_set_back else vague_for
-        dating = progress.fix and dating_of(batch, progress.fix, self.grants, self.uses or (), vague_for)
+        dating = progress.time_bounds and dating_of(
+            batch, progress.time_bounds, self.grants, self.uses or (), vague_for
+        )
         return SpooledBatch(seq, batch.count, watermark_us is None, data, follows, floor_us, dating)
 
     def _append(self, batch: SpooledBatch, watermark_us: int | None) -> SpooledBatch:

@@ -14,11 +14,12 @@ from itertools import chain
 import msgspec
 from msgspec.structs import replace
 
+from switchback import formats
 from switchback.segments import pack
 from switchback.segments.replicated.folder import Disk
 from switchback.segments.replicated.transport import Copy, PackName
 
-FORMAT = 1
+FORMAT = formats.PACK_INDEX
 PAGE_PACKS = 20_000
 FILES = ("index-0", "index-1")
 

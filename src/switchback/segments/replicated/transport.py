@@ -45,8 +45,8 @@ class Inventory(msgspec.Struct, frozen=True):
     writable: bool
     lost_bytes: int | None = 0
     """In the whole install, of what the logs name. None while that is being checked."""
-    unscrubbed: int | None = None
-    """Packs that it has yet to read, after its start or for a scrub. None if its release does not say."""
+    unscrubbed: int = 0
+    """Packs that it has yet to read, after its start or for a scrub."""
     unread: bool = False
     """It has just started, and holds more than it has listed."""
     last_cursor: int = 0

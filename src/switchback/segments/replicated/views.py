@@ -35,7 +35,7 @@ class View:
     run: str = ""
     cursor: int = 0
     lost_bytes: int | None = None
-    unscrubbed: int | None = None
+    unscrubbed: int = 0
     damages: int = 0
     offers_changed: int = 0
     offers: dict[str, Offer] | None = field(default_factory=dict)

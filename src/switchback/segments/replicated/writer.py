@@ -12,6 +12,7 @@ import asyncio
 import random
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from switchback.errors import DiskFullError, UnavailableError
 from switchback.segments import pack as packs
@@ -100,7 +101,7 @@ class Writer:
         self._ends[series] = (pack, offset + len(frames))
 
         layout = self._layout().for_pack(pack)
-        targets = layout.holders(pack, ready, lambda name: name != self._name)
+        targets = layout.holders(pack, ready, partial(self._rank, layout))
         results = asyncio.Queue[tuple[str, str]](COPIES)
         for name in targets:
             link = self._links[name]
@@ -119,6 +120,10 @@ class Writer:
                 synced.append(name)
         self._written[series] = pack
         return refs
+
+    def _rank(self, layout: Layout, name: str) -> int:
+        """With two zones left, both other copies go to the other zone. Then either of them ends the wait."""
+        return 0 if name == self._name else 1 + (layout.zones.get(name) == layout.zones.get(self._name))
 
     def _give_up(self, series: _Series, pack: str) -> None:
         """The fault may be in that one file. If the next has taken nothing either, it is not."""

@@ -13,7 +13,7 @@ import itertools
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -24,18 +24,26 @@ from switchback.errors import FormatError, InputError, NotFoundError, Unavailabl
 from switchback.ledger.seal import LATEST_FORMAT
 from switchback.metadata import audit_trail
 from switchback.metadata.checksums import DAMAGED
-from switchback.metadata.store import MAX_OPERATIONS, MetaStore, Outcome
-from switchback.schedule import changes, rules
-from switchback.schedule.changes import MAX_HISTORY_BYTES, Change, SetAsideChange
+from switchback.metadata.store import MAX_OPERATIONS, Expected, MetaStore, Outcome
+from switchback.schedule import changes, launching, quiet, rules
+from switchback.schedule.changes import MAX_RECORD_BYTES, Change, SetAsideChange
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.grant_size import fitted, fitted_rounding
-from switchback.schedule.grants import Schedule, frozen, rounding
+from switchback.schedule.grants import Schedule, frozen, opens_no_more, rounding
 from switchback.schedule.implied import with_implied, without_implied
+from switchback.schedule.launch import Served
 from switchback.schedule.pauses import Pause
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.screen import Step
 from switchback.schedule.suspensions import GraveLevels
-from switchback.schedule.versions import HaltingVerdict, History, SetAside, Suspension, Trip, decode_history
+from switchback.schedule.versions import (
+    ExperimentRecord,
+    HaltingVerdict,
+    SetAside,
+    Suspension,
+    Trip,
+    decode_record,
+)
 from switchback.server.catalog.change_list import RecentWrites
 from switchback.server.catalog.credentials import (
     TEAM_FORMAT,
@@ -70,6 +78,8 @@ MAX_MOVES = MAX_OPERATIONS // 2 - 1
 """In one transaction, which writes and reads each of them and `catalog`."""
 MAX_PARTIAL_READS = 2
 MAX_CONFLICTS = 50
+CONFLICTS_OF_A_STOP = 2
+"""After so many, a halt, a pause or a suspension is written whatever has become of other experiments."""
 MAX_TIMEOUTS = 2
 ROLLED_BACK = "the servers came back from older disks"
 _LIVE = "waiting", "running"
@@ -85,6 +95,11 @@ class CatalogRead(NamedTuple):
     store_revision: int
     asked_us: int | None
     """It began no earlier than this fleet time."""
+
+
+class SuspensionChange(NamedTuple):
+    read: Sequence[Suspension]
+    new: Sequence[Suspension]
 
 
 class Catalog:
@@ -107,10 +122,10 @@ class Catalog:
         """Then only `initialize` or a restore opens it."""
         self.restoration = Restoration(done=True)
         self.rollback = Rollback()
-        self.histories: Mapping[str, History] = {}
+        self.records: Mapping[str, ExperimentRecord] = {}
         self.uncopied = asyncio.Event()
         """Set by each change, for `copies`."""
-        self.with_gaps: Sequence[History] = ()
+        self.with_gaps: Sequence[ExperimentRecord] = ()
         self.broken: Mapping[str, str] = {}
         """Keys that cannot be used, and why. They are left out of everything else."""
         self.lacks_experiment = False
@@ -118,6 +133,8 @@ class Catalog:
         self._catalog_revision = -1
         self._recent = RecentWrites()
         self._items: dict[str, Schedule | Credential | str] = {}
+        self._revisions: dict[str, int] = {}
+        """Of those items."""
         self._by_cluster: dict[str, dict[str, Schedule]] = {}
         self._grants: dict[str, tuple[ExperimentGrant, ...]] = {}
         self._roundings: dict[str, Rounding] = {}
@@ -134,17 +151,22 @@ class Catalog:
         """Expect this in a transaction that is right only while the copy is current."""
         return {CATALOG: max(self._catalog_revision, 0)}
 
+    @property
+    def plans_guard(self) -> Expected:
+        """Expect this in a transaction that is right unless `plans` would now give more blocks."""
+        return {CATALOG: beginning} if (beginning := self._recent.beginning) else self.guard
+
     def known_now(self) -> Interval:
         if (now := self.now()) is None:
             raise UnavailableError("This server does not know fleet time: it cannot reach a majority.")
         return now
 
-    def history(self, name: str) -> History:
+    def record_of(self, name: str) -> ExperimentRecord:
         self._check_usable(name)
-        if name not in self.histories:
-            hint = rules.suggestion(name, self.histories) or " `switchback list` shows those that exist."
+        if name not in self.records:
+            hint = rules.suggestion(name, self.records) or " `switchback list` shows those that exist."
             raise NotFoundError(f"There is no experiment named {name[:160]!r}.{hint}")
-        return self.histories[name]
+        return self.records[name]
 
     def clusters(self) -> set[str]:
         return set(self._by_cluster)
@@ -157,9 +179,7 @@ class Catalog:
         if scope.is_whole:
             return self
         seen, covers = copy.copy(self), scope.covers_any if shared else scope.covers_all
-        seen.histories = {
-            name: each for name, each in self.histories.items() if covers(each.named_clusters())
-        }
+        seen.records = {name: each for name, each in self.records.items() if covers(each.named_clusters())}
         seen._by_cluster = {name: each for name, each in self._by_cluster.items() if scope.covers(name)}
         seen.broken = {}
         return seen
@@ -171,9 +191,9 @@ class Catalog:
         """
         schedules = self._by_cluster.get(cluster, {})
         return {
-            name: _edit(one.history, cluster, self._is_halting(name), self.pauses_on(name, cluster))
+            name: _edit(one.record, cluster, self._is_halting(name), self.pauses_on(name, cluster))
             for name, one in schedules.items()
-            if not one.history.stays_finished
+            if not one.record.stays_finished
         }
 
     def pauses_on(self, name: str, cluster: str) -> tuple[str, ...]:
@@ -188,7 +208,7 @@ class Catalog:
             pause
             for (its, pause), until_us in self._pausing.items()
             if its == name and (self._read_us or 0) <= until_us
-            if name in self.histories and not self.histories[name].has_pause(pause.id)
+            if name in self.records and not self.records[name].has_pause(pause.id)
         ]
 
     def treat_as_paused(self, pauses: Collection[tuple[str, Pause]]) -> None:
@@ -208,7 +228,7 @@ class Catalog:
             live = (
                 one
                 for one in self._by_cluster[cluster].values()
-                if read_us < one.granted_until_us and not one.history.stays_finished
+                if read_us < one.granted_until_us and not one.record.stays_finished
             )
             grants = filter(None, (schedule.grant(cluster, read_us) for schedule in live))
             self._grants[cluster] = tuple(self._as_asked(each, cluster) for each in fitted(grants, read_us))
@@ -223,10 +243,8 @@ class Catalog:
     def rounding(self, cluster: str) -> Rounding:
         """What nodes may round. It changes only with the copy, so a grant and the check of a batch agree."""
         if (known := self._roundings.get(cluster)) is None:
-            histories = (schedule.history for schedule in self._by_cluster.get(cluster, {}).values())
-            known = self._roundings[cluster] = fitted_rounding(
-                rounding(histories, cluster, self._read_us or 0)
-            )
+            records = (schedule.record for schedule in self._by_cluster.get(cluster, {}).values())
+            known = self._roundings[cluster] = fitted_rounding(rounding(records, cluster, self._read_us or 0))
         return known
 
     def treat_as_halted(self, names: Mapping[str, Callable[[], bool]]) -> None:
@@ -237,7 +255,7 @@ class Catalog:
         An owner hears that a halt waits no longer before it has read the commit. Undoing it meanwhile would
         send every node a grant, and then the halt again.
         """
-        earlier = {name: test for name, test in self._halting.items() if name in self.histories}
+        earlier = {name: test for name, test in self._halting.items() if name in self.records}
         self._halting, self._grants = {**earlier, **names}, {}
 
     def _is_halting(self, name: str) -> bool:
@@ -302,20 +320,27 @@ class Catalog:
         self.check_restored()
 
     async def create(
-        self, experiment: Experiment, author: str = "", request: str = "", webhook: str = ""
+        self,
+        experiment: Experiment,
+        author: str = "",
+        request: str = "",
+        webhook: str = "",
+        kept_apart: Callable[[Experiment, Collection[ExperimentRecord]], Experiment] = lambda new, _: new,
     ) -> Change:
+        """`kept_apart` chooses its variant. That takes numpy, which a door must not load with this module."""
         rules.check(experiment)
         await self._check_readable_by_all(experiment)
         experiment = await self._completed(experiment)
 
         def decide(now_us: int) -> tuple[dict[str, bytes], Change]:
             self._check_usable(experiment.name)
-            history, change = changes.create(self.histories, experiment, now_us, author, request)
-            if experiment.name not in self.histories:
-                history = msgspec.structs.replace(history, webhook=webhook)
-            elif webhook != history.webhook and not change.changed:
-                raise rules.refuse("webhook", f"{history.name} exists with another. Use `switchback edit`.")
-            return self._history_put(history), change
+            apart = kept_apart(experiment, () if experiment.name in self.records else self.records.values())
+            record, change = changes.create(self.records, apart, now_us, author, request)
+            if experiment.name not in self.records:
+                record = msgspec.structs.replace(record, webhook=webhook)
+            elif webhook != record.webhook and not change.changed:
+                raise rules.refuse("webhook", f"{record.name} exists with another. Use `switchback edit`.")
+            return self._record_put(record), change
 
         return await self._write(decide)
 
@@ -328,18 +353,18 @@ class Catalog:
         experiment = await self._completed(experiment)
 
         def decide(now_us: int) -> tuple[dict[str, bytes], Change]:
-            history = self.history(experiment.name)
-            is_retry = changes.first_answer(history, experiment, request) is not None
-            moves_webhook = webhook is not None and webhook != history.webhook and not is_retry
-            if moves_webhook and history.experiment.canonical() == experiment.canonical():
-                change = Change.of(history.versions[-1], changed=False)  # Even after a halt.
-                history = changes.with_webhook_request(history, request)
+            record = self.record_of(experiment.name)
+            is_retry = changes.first_answer(record, experiment, request) is not None
+            moves_webhook = webhook is not None and webhook != record.webhook and not is_retry
+            if moves_webhook and record.experiment.canonical() == experiment.canonical():
+                change = Change.of(record.versions[-1], changed=False)  # Even after a halt.
+                record = changes.with_webhook_request(record, request)
             else:
-                history, change = changes.edit(self.histories, experiment, now_us, author, request)
+                record, change = changes.edit(self.records, experiment, now_us, author, request)
             if moves_webhook:
-                history = msgspec.structs.replace(history, webhook=webhook)
+                record = msgspec.structs.replace(record, webhook=webhook)
                 change = msgspec.structs.replace(change, webhook_changed=True)
-            return self._history_put(history), change
+            return self._record_put(record), change
 
         return await self._write(decide)
 
@@ -351,31 +376,54 @@ class Catalog:
         asked_us: int | None = None,
         verdict: HaltingVerdict | None = None,
         reason: str = "",
-    ) -> History:
-        def decide(now_us: int) -> tuple[dict[str, bytes], History]:
-            history = changes.halt(self.history(name), now_us, author, trip, asked_us, verdict, reason)
-            return self._history_put(history), history
+    ) -> ExperimentRecord:
+        def decide(now_us: int) -> tuple[dict[str, bytes], ExperimentRecord]:
+            record = changes.halt(self.record_of(name), now_us, author, trip, asked_us, verdict, reason)
+            return self._record_put(record), record
 
-        return await self._write(decide)
+        return await self._write(decide, is_stop=True)
 
-    async def pause(self, name: str, pause: Pause) -> History:
-        def decide(now_us: int) -> tuple[dict[str, bytes], History]:
-            history = changes.pause(self.history(name), pause, now_us)
-            return self._history_put(history), history
+    async def pause(self, name: str, pause: Pause) -> ExperimentRecord:
+        def decide(now_us: int) -> tuple[dict[str, bytes], ExperimentRecord]:
+            record = changes.pause(self.record_of(name), pause, now_us)
+            return self._record_put(record), record
 
         if earlier := await self._of_earlier_releases():
             raise UnavailableError(f"An earlier release cannot pause, and {', '.join(earlier)} runs one.")
-        return await self._write(decide)
+        return await self._write(decide, is_stop=True)
 
-    async def resume(self, name: str, author: str = "", request: str = "") -> History:
-        def decide(now_us: int) -> tuple[dict[str, bytes], History]:
-            history = changes.resume(self.histories, self.history(name), now_us, author, request)
-            return self._history_put(history), history
+    async def resume(self, name: str, author: str = "", request: str = "") -> ExperimentRecord:
+        def decide(now_us: int) -> tuple[dict[str, bytes], ExperimentRecord]:
+            record = changes.resume(self.records, self.record_of(name), now_us, author, request)
+            return self._record_put(record), record
 
         if earlier := await self._of_earlier_releases():
             raise InputError(
                 f"An earlier release cannot resume. Finish upgrading {', '.join(earlier)} first."
             )
+        return await self._write(decide)
+
+    async def launch(
+        self, verdict: launching.ShipIt, stage_us: int | None, author: str, guard_us: int | None = None
+    ) -> ExperimentRecord:
+        def decide(now_us: int) -> tuple[dict[str, bytes], ExperimentRecord]:
+            record = launching.launch(self.records, verdict, stage_us, now_us, author, guard_us)
+            return self._record_put(record), record
+
+        await self._check_upgraded("launch", "an earlier release cannot read it")
+        return await self._write(decide)
+
+    async def advance_launch(self, name: str, stages: int, served: Served) -> None:
+        def decide(now_us: int) -> tuple[dict[str, bytes], None]:
+            return self._record_put(launching.advance(self.record_of(name), stages, served, now_us)), None
+
+        await self._write(decide)
+
+    async def hand_over(self, name: str, author: str) -> ExperimentRecord:
+        def decide(now_us: int) -> tuple[dict[str, bytes], ExperimentRecord]:
+            record = launching.hand_over(self.record_of(name), now_us, author)
+            return self._record_put(record), record
+
         return await self._write(decide)
 
     async def note_rollback(self, known: Rollback, witness: str, answered_us: int) -> None:
@@ -384,23 +432,21 @@ class Catalog:
         while self.rollback.revisions_before == known.revisions_before:
             now_us = self.known_now().high_us
             live = (
-                name
-                for name, each in self.histories.items()
-                if each.state(now_us) in _LIVE or each.can_resume
+                name for name, each in self.records.items() if each.state(now_us) in _LIVE or each.can_resume
             )
             if name := next(live, None):
                 with contextlib.suppress(InputError):  # It has just finished.
                     await self.halt(name, "switchback", reason=ROLLED_BACK)
                 continue
             earliest_us = min(filter(None, (answered_us, self.rollback.answered_us)), default=0)
-            rollback = Rollback(at_us=now_us, experiments=frozenset(self.histories), answered_us=earliest_us)
+            rollback = Rollback(at_us=now_us, experiments=frozenset(self.records), answered_us=earliest_us)
             act = audit_trail.Act(now_us, "switchback", "rollback", "", f"{ROLLED_BACK}, as {witness} showed")
             put = rollback_puts(rollback.counting_on(self.revision, now_us))
             await self._write_whole(put | audit_trail.puts("install", [act]))
 
     async def lose_to_rollback(self, name: str, first_blocks: Mapping[str, int], until_us: int) -> None:
         def decide(_: int) -> tuple[dict[str, bytes], None]:
-            return self._history_put(changes.with_rollback(self.history(name), first_blocks, until_us)), None
+            return self._record_put(changes.with_rollback(self.record_of(name), first_blocks, until_us)), None
 
         await self._write(decide)
 
@@ -410,17 +456,29 @@ class Catalog:
             await self._write_whole(rollback_puts(msgspec.structs.replace(known, answered_us=0)))
 
     async def suspend(self, name: str, read: Sequence[Suspension], new: Sequence[Suspension]) -> None:
-        await self._write(lambda _: (self._history_put(changes.suspend(self.history(name), read, new)), None))
+        await self.suspend_all({name: SuspensionChange(read, new)})
+
+    async def suspend_all(self, changed: Mapping[str, SuspensionChange]) -> None:
+        """By experiment. Many share one write."""
+        left = dict(changed)
+
+        def decide(_: int) -> tuple[dict[str, bytes], list[str]]:
+            put = self._first_puts(changes.suspend(self.record_of(name), *its) for name, its in left.items())
+            return put, [key.removeprefix(EXPERIMENTS) for key in put]
+
+        while left:
+            for name in await self._write(decide, is_stop=True) or list(left):
+                del left[name]
 
     async def take_step(self, name: str, taken: int, step: Step) -> None:
         def decide(now_us: int) -> tuple[dict[str, bytes], None]:
-            return self._history_put(changes.take_step(self.history(name), taken, step, now_us)), None
+            return self._record_put(changes.take_step(self.record_of(name), taken, step, now_us)), None
 
         await self._write(decide)
 
     async def set_grave_levels(self, name: str, levels: tuple[GraveLevels, ...]) -> None:
         def decide(_: int) -> tuple[dict[str, bytes], None]:
-            return self._history_put(msgspec.structs.replace(self.history(name), grave_levels=levels)), None
+            return self._record_put(msgspec.structs.replace(self.record_of(name), grave_levels=levels)), None
 
         await self._write(decide)
 
@@ -429,8 +487,8 @@ class Catalog:
     ) -> SetAsideChange:
         def decide(now_us: int) -> tuple[dict[str, bytes], SetAsideChange]:
             new = SetAside(from_us=from_us, to_us=to_us, reason=reason, created_us=now_us, author=author)
-            history, change = changes.set_aside(self.history(name), new)
-            return self._history_put(history), change
+            record, change = changes.set_aside(self.record_of(name), new)
+            return self._record_put(record), change
 
         return await self._write(decide)
 
@@ -438,19 +496,19 @@ class Catalog:
         """Before fleet time jumps."""
 
         def mark(name: str, _: int) -> tuple[dict[str, bytes], None]:
-            return self._history_put(changes.jump_ahead(self.history(name), from_us, to_us)), None
+            return self._record_put(changes.jump_ahead(self.record_of(name), from_us, to_us)), None
 
-        for name, history in list(self.histories.items()):
-            if changes.jump_ahead(history, from_us, to_us) is not history:
+        for name, record in list(self.records.items()):
+            if changes.jump_ahead(record, from_us, to_us) is not record:
                 await self._write(partial(mark, name))
 
     async def note_set_back(self, names: Sequence[str], from_us: int, to_us: int) -> None:
         """Before fleet time goes back. Those experiments stay over, and no token's grace grows."""
 
         def mark(name: str, _: int) -> tuple[dict[str, bytes], None]:
-            history = self.history(name)
-            first_us = min(to_us, history.repeated_from_us or to_us)
-            return self._history_put(msgspec.structs.replace(history, repeated_from_us=first_us)), None
+            record = self.record_of(name)
+            first_us = min(to_us, record.repeated_from_us or to_us)
+            return self._record_put(msgspec.structs.replace(record, repeated_from_us=first_us)), None
 
         def expire(id: str, at_us: int, _: int) -> tuple[dict[str, bytes], None]:
             credential = msgspec.structs.replace(self.access.credentials[id], expires_us=at_us)
@@ -484,23 +542,29 @@ class Catalog:
         if not self.restoration.done:
             raise InputError(self.restoration.why_closed)
 
-    async def _write(self, decide: Callable[[int], tuple[dict[str, bytes], T]]) -> T:
+    async def _write(self, decide: Callable[[int], tuple[dict[str, bytes], T]], is_stop: bool = False) -> T:
         """Decide from the current copy, and store the result if the copy was still current.
 
         A refusal, and a decision to write nothing, write `catalog` too. An earlier try that timed out, here
         or on another server, can then no longer land and make the answer untrue.
+
+        But a stop is repeated by every server that hears of it. It finds nothing to write only once the
+        record has moved on for good, and so all but the first of them write nothing.
         """
         await self.read()
         timeouts = 0
-        for _ in range(MAX_CONFLICTS):
+        for conflicts in range(MAX_CONFLICTS):
             answer: T | InputError
             self.check_restored()
             try:
                 put, answer = decide(self.known_now().high_us)
+                if is_stop and not put:
+                    return answer
             except InputError as refusal:
                 put, answer = {}, refusal
             try:
-                if not await self._transact(put):
+                jumps_queue = is_stop and put and conflicts >= CONFLICTS_OF_A_STOP
+                if not await (self._transact_unlisted if jumps_queue else self._transact)(put):
                     continue
             except UnavailableError:
                 if (timeouts := timeouts + 1) == MAX_TIMEOUTS:
@@ -523,10 +587,28 @@ class Catalog:
         """Write, if the copy is current. It is brought up to date either way."""
         guard = self.guard
         keys = [key for key in put if not key.startswith(audit_trail.ACTS)]
-        put_all = {**put, CATALOG: self._recent.encode_with(guard[CATALOG], keys)}
+        keeps_plans = all(self._keeps_plans(key, put[key]) for key in keys if key.startswith(EXPERIMENTS))
+        put_all = {**put, CATALOG: self._recent.encode_with(guard[CATALOG], keys, keeps_plans)}
         outcome = await self._meta.transact(expect=guard, put=put_all, read=[*keys, CATALOG])
         await self._catch_up(outcome, set(keys))
         return outcome.succeeded
+
+    async def _transact_unlisted(self, put: Mapping[str, bytes]) -> bool:
+        """Write, if the copy has the latest of these keys and of the plans. A far server could lose any race.
+
+        What else has been written is unknown, so `catalog` lists no keys, and every server reads all of it.
+        """
+        if not all(self._keeps_plans(key, value) for key, value in put.items()):
+            return await self._transact(put)
+        expect = {**self.plans_guard, **{key: self._revisions[key] for key in put}}
+        put_all = {**put, CATALOG: msgspec.json.encode(RecentWrites(self._recent.plans))}
+        outcome = await self._meta.transact(expect=expect, put=put_all, read=[CATALOG])
+        await self._catch_up(outcome, set())
+        return outcome.succeeded
+
+    def _keeps_plans(self, key: str, value: bytes) -> bool:
+        old = self.records.get(key.removeprefix(EXPERIMENTS))
+        return old is not None and opens_no_more(old, decode_record(value))
 
     async def _catch_up(self, outcome: Outcome, keys: set[str]) -> None:
         """Make the copy at least as new as `outcome`, which read `catalog` and `keys`."""
@@ -568,10 +650,10 @@ class Catalog:
             raise _upgrade_first(field, why, earlier)
 
     async def _check_room_in_all(self, experiment: Experiment) -> None:
-        if len(self.histories) < MAX_EXPERIMENTS_BEFORE:
+        if len(self.records) < MAX_EXPERIMENTS_BEFORE:
             return
         now_us, others = self.known_now().low_us, Counter[str]()
-        for each in self.histories.values():
+        for each in self.records.values():
             if each.name != experiment.name and each.end_us > now_us:
                 others.update(each.clusters() & experiment.weights.keys())
         if max(others.values(), default=0) >= MAX_EXPERIMENTS_BEFORE:
@@ -580,10 +662,10 @@ class Catalog:
 
     async def _completed(self, experiment: Experiment) -> Experiment:
         """With what the servers choose, as far as every server can read that."""
-        stored = self.histories[experiment.name].experiment if experiment.name in self.histories else None
+        stored = self.records[experiment.name].tested.experiment if experiment.name in self.records else None
         is_upgraded = not await self._of_earlier_releases()
         experiment = with_implied(experiment, stored) if is_upgraded else without_implied(experiment)
-        return _laid_out(experiment, stored, is_upgraded)
+        return _laid_out(quiet.resolved(experiment, stored), stored, is_upgraded)
 
     async def _of_earlier_releases(self, format: int = LATEST_FORMAT) -> Sequence[str]:
         entries = (await self._meta.transact(read=[SERVERS])).entries.values()
@@ -593,28 +675,36 @@ class Catalog:
         if problem := self.broken.get(EXPERIMENTS + name):
             raise InputError(f"The experiment {name} cannot be used, and its nodes run control: {problem}.")
 
-    def _history_put(self, history: History) -> dict[str, bytes]:
-        return (
-            {}
-            if history is self.histories.get(history.name)
-            else {EXPERIMENTS + history.name: history.stored()}
-        )
+    def _record_put(self, record: ExperimentRecord) -> dict[str, bytes]:
+        return {} if record is self.records.get(record.name) else {EXPERIMENTS + record.name: record.stored()}
 
     def _horizon_moves(self, now_us: int) -> dict[str, bytes]:
-        """As many as one transaction takes. Pauses whose time is up end in the same writes."""
+        """Pauses whose time is up end in the same writes."""
+        records = self.records.values()
+        return self._first_puts(frozen(changes.without_spent_pauses(one, now_us), now_us) for one in records)
+
+    def _first_puts(self, records: Iterable[ExperimentRecord]) -> dict[str, bytes]:
+        """Of those that have changed, as many as one transaction takes."""
         put: dict[str, bytes] = {}
-        for name, history in self.histories.items():
-            if (moved := frozen(changes.without_spent_pauses(history, now_us), now_us)) is not history:
-                value = moved.stored()
+        for record in records:
+            if record is not self.records[record.name]:
+                value = record.stored()
                 size_bytes = len(value) + sum(map(len, put.values()))
-                if put and (size_bytes > MAX_HISTORY_BYTES // 2 or len(put) == MAX_MOVES):
+                if put and (size_bytes > MAX_RECORD_BYTES // 2 or len(put) == MAX_MOVES):
                     break
-                put[EXPERIMENTS + name] = value
+                put[EXPERIMENTS + record.name] = value
         return put
 
     def _load(self, outcome: Outcome, keys: set[str]) -> None:
-        """`keys` are all that differ between the copy and `outcome`."""
+        """`keys` include all that differ between the copy and `outcome`."""
         for key in sorted(keys):
+            if (
+                key in self._items
+                and self._revisions[key] == outcome.revision_of(key)
+                and key not in self.broken
+            ):
+                continue
+            self._revisions[key] = outcome.revision_of(key)
             if isinstance(old := self._items.pop(key, None), Schedule):
                 for cluster in old.end_blocks:
                     del self._by_cluster[cluster][old.name]
@@ -632,8 +722,8 @@ class Catalog:
         self.broken = {key: item for key, item in items.items() if isinstance(item, str)}
         self.lacks_experiment = any(key.startswith(EXPERIMENTS) for key in self.broken)
         self.access.load(item for item in items.values() if isinstance(item, Credential))
-        self.histories = {item.name: item.history for item in items.values() if isinstance(item, Schedule)}
-        self.with_gaps = [history for history in self.histories.values() if history.gaps]
+        self.records = {item.name: item.record for item in items.values() if isinstance(item, Schedule)}
+        self.with_gaps = [record for record in self.records.values() if record.gaps]
         self.uncopied.set()
         self._changed()
 
@@ -649,21 +739,27 @@ def rollback_puts(rollback: Rollback) -> dict[str, bytes]:
 
 def _laid_out(experiment: Experiment, stored: Experiment | None, is_upgraded: bool) -> Experiment:
     """One that has holds keeps their layout. Any other gets the newest that every server can read."""
-    if stored and stored.coin == experiment.coin:
-        kept = msgspec.structs.replace(experiment, layout=stored.layout, ramp_block=stored.ramp_block)
+    if stored and stored.tossing == experiment.tossing:
+        kept = msgspec.structs.replace(
+            experiment, layout=stored.layout, variant=stored.variant, ramp_block=stored.ramp_block
+        )
         if stored.design.hold_blocks or kept.design == stored.design:
             return kept
-    return experiment.newly_laid_out() if is_upgraded else msgspec.structs.replace(experiment, layout=1)
+    return (
+        experiment.newly_laid_out()
+        if is_upgraded
+        else msgspec.structs.replace(experiment, layout=1, variant=0)
+    )
 
 
 def _upgrade_first(field: str, why: str, earlier: Sequence[str]) -> InputError:
     return rules.refuse(field, f"{why}. Finish upgrading {', '.join(earlier)}, and try again.")
 
 
-def _edit(history: History, cluster: str, halting: bool, pauses: tuple[str, ...]) -> Edit:
-    suspended = any(each.until_us is None and each.stops(cluster) for each in history.suspensions)
-    content = " ".join([history.versions[-1].digest, *sorted(history.withdrawn(cluster))])
-    return Edit(content, halting or history.is_halted_for_good, suspended, pauses)
+def _edit(record: ExperimentRecord, cluster: str, halting: bool, pauses: tuple[str, ...]) -> Edit:
+    suspended = any(each.until_us is None and each.stops(cluster) for each in record.suspensions)
+    content = " ".join([record.versions[-1].digest, *sorted(record.withdrawn(cluster))])
+    return Edit(content, halting or record.is_halted_for_good, suspended, pauses)
 
 
 def _credential_puts(credentials: Sequence[Credential]) -> dict[str, bytes]:
@@ -677,12 +773,12 @@ def _decode(key: str, value: bytes) -> Schedule | Credential | str:
             raise FormatError("its record fails its checksum")
         if key.startswith(CREDENTIALS):
             return decode_credential(value)
-        history = decode_history(value)
-        if key != EXPERIMENTS + history.name:
-            raise FormatError(f"it holds the history of {history.name}")
-        for version in history.versions:
+        record = decode_record(value)
+        if key != EXPERIMENTS + record.name:
+            raise FormatError(f"it holds the history of {record.name}")
+        for version in record.versions:
             rules.check_stored(version.experiment)
-        return Schedule(history)
+        return Schedule(record)
     except (FormatError, InputError) as error:
         log.error("Leaving out %s: %s", key, error)
         return str(error)

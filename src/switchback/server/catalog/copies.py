@@ -26,7 +26,7 @@ from switchback.log.parts import put_whole
 from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata.audit_trail import ACTS
 from switchback.metadata.store import REMOVED, MetaStore
-from switchback.schedule.versions import History, decode_history
+from switchback.schedule.versions import ExperimentRecord, decode_record
 from switchback.segments.expiry import Expiry
 from switchback.segments.store import Ref, SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import CREDENTIALS, EXPERIMENTS, Catalog
@@ -81,8 +81,8 @@ async def store_copy(
 def without_webhook(stored: bytes) -> bytes:
     """Its address is often a secret."""
     with suppress(FormatError):
-        if (history := decode_history(stored)).webhook:
-            return replace(history, webhook="").stored()
+        if (record := decode_record(stored)).webhook:
+            return replace(record, webhook="").stored()
     return stored
 
 
@@ -150,7 +150,7 @@ class Copier:
                 return
             items: dict[str, object] = {RESTORE: catalog.restoration}
             items |= {ROLLBACK: catalog.rollback} if catalog.rollback != Rollback() else {}
-            items |= {EXPERIMENTS + name: each for name, each in catalog.histories.items()}
+            items |= {EXPERIMENTS + name: each for name, each in catalog.records.items()}
             items |= {CREDENTIALS + id: each for id, each in catalog.access.credentials.items()}
             if news := {
                 key: it for key, it in items.items() if _differs(it, self._copied.get((begins, key)))
@@ -194,7 +194,7 @@ class Copier:
 
 
 def _differs(item: object, copied: object) -> bool:
-    if item is not copied and isinstance(item, History) and isinstance(copied, History):
+    if item is not copied and isinstance(item, ExperimentRecord) and isinstance(copied, ExperimentRecord):
         return replace(item, horizon=copied.horizon) != copied
     return item != copied
 
@@ -202,7 +202,7 @@ def _differs(item: object, copied: object) -> bool:
 def _stored(item: object) -> bytes:
     if isinstance(item, Restoration | Rollback):
         return msgspec.msgpack.encode(item, order="deterministic")
-    return item.stored() if isinstance(item, History) else msgspec.json.encode(item)
+    return item.stored() if isinstance(item, ExperimentRecord) else msgspec.json.encode(item)
 
 
 def _now_s() -> float:

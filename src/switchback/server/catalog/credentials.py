@@ -11,6 +11,7 @@ from functools import cached_property
 
 import msgspec
 
+from switchback import formats
 from switchback.api.credentials import (
     DEFAULT_GRACE_US,
     ID_DIGITS,
@@ -26,9 +27,9 @@ from switchback.server.catalog.scope import WHOLE, Scope
 from switchback.wire.caller_keys import caller_key
 from switchback.wire.messages import Hello
 
-FORMAT = 1
-TEAM_FORMAT = 2
-"""Of a person's credential that has clusters. An earlier release refuses it, so cannot ignore them."""
+FORMAT = formats.CREDENTIAL
+TEAM_FORMAT = formats.TEAM_CREDENTIAL
+"""Of a group's credential, or a person's that has clusters. An earlier release refuses it, as it must."""
 MAX_CREDENTIALS = 1000
 """That work at one time."""
 MAX_GRACE_US = 90 * DEFAULT_GRACE_US
@@ -48,6 +49,8 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     expires_us: int | None = None
     """Set when it is rotated."""
     revoked: bool = False
+    group: str = ""
+    """If set, it has no token. People of that group get its rights when they sign in: see `people`."""
 
     @property
     def id(self) -> str:
@@ -59,7 +62,7 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
     @property
     def runs_install(self) -> bool:
-        return self.role == "admin" and self.scope.is_whole
+        return self.role == "admin" and self.scope.is_whole and not self.group
 
     @property
     def lasting(self) -> bool:
@@ -68,7 +71,9 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @property
     def name(self) -> str:
         """For people. Labels need not differ, so it has the id too."""
-        return " ".join(filter(None, (self.label, f"({self.role} {self.id})")))
+        return " ".join(
+            filter(None, (self.label, self.group and f"group {self.group}", f"({self.role} {self.id})"))
+        )
 
     def works(self, now: Interval | None) -> bool:
         if self.revoked or self.expires_us is None:
@@ -83,7 +88,7 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         if not self.works(now):
             state = "revoked" if self.revoked else "expired"
         return CredentialView(
-            self.id, self.role, state, self.clusters, self.label, self.created_us, self.expires_us
+            self.id, self.role, state, self.clusters, self.label, self.created_us, self.expires_us, self.group
         )
 
 
@@ -174,9 +179,8 @@ class Access:
         """The credential of a token that works now."""
         sha256 = token_hash(token)
         credential = self.credentials.get(sha256[:ID_DIGITS])
-        if credential and secrets.compare_digest(credential.sha256, sha256) and credential.works(self._now()):
-            return credential
-        return None
+        is_its = credential and not credential.group and secrets.compare_digest(credential.sha256, sha256)
+        return credential if credential and is_its and credential.works(self._now()) else None
 
     def admit(self, token: str, cluster: str) -> bool:
         """Whether a node may use this cluster. Ask again while it is connected: credentials end."""
@@ -221,7 +225,8 @@ class Access:
 
     def rotate(self, credential_id: str, sha256: str, now_us: int, grace_us: int) -> list[Credential]:
         """A new token with the same rights. The old one works for `grace_us` more."""
-        old = self.find(credential_id)
+        if (old := self.find(credential_id)).group:
+            raise InputError(f"{old.id} is a group's, and has no token. Revoke it, and issue another.")
         new = msgspec.structs.replace(old, sha256=sha256, created_us=now_us, expires_us=None, revoked=False)
         if not self.issue(new):
             if old.lasting:

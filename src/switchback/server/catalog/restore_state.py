@@ -7,11 +7,10 @@ lacks its disk.
 The key `rollback` is part of the catalog in the same way. `server.ingest.rollback` has its rules.
 """
 
-from typing import Literal
-
 import msgspec
 from msgspec.structs import replace
 
+from switchback import formats
 from switchback.api.status import EMPTY
 from switchback.metadata.sqlite_notes import Read
 from switchback.metadata.store import Outcome
@@ -27,9 +26,9 @@ UNFINISHED = "This install is waiting for `switchback restore` or `switchback re
 
 
 class Restoration(msgspec.Struct, frozen=True, kw_only=True):
-    """It must encode to under 128 bytes, or `deploy.etcd.landmarks` cannot find it on a disk."""
+    """It must encode to under 128 bytes, or `deploy.etcd.epoch_markers` cannot find it on a disk."""
 
-    format: Literal[1] = 1
+    format: formats.Restoration = 1
     done: bool = False
     backup: str = ""
     """Its id. Empty until a restore has begun."""
@@ -49,7 +48,7 @@ class Restoration(msgspec.Struct, frozen=True, kw_only=True):
         return folder_of(self.at_us if self.apart else self.folder_us)
 
     @property
-    def opening(self) -> int:
+    def install_epoch(self) -> int:
         """For grants. An experiment that began before it came from a backup, so that of `init` is no date."""
         if self.opened is not None:
             return self.opened
@@ -67,7 +66,7 @@ class Restoration(msgspec.Struct, frozen=True, kw_only=True):
 class Rollback(msgspec.Struct, frozen=True, kw_only=True):
     """The latest time that a node showed all servers to have come back from older disks."""
 
-    format: Literal[1] = 1
+    format: formats.Rollback = 1
     at_us: int = 0
     """When that was noted, or 0 if it never was. The lost history ended before."""
     experiments: frozenset[str] = frozenset()

@@ -12,8 +12,8 @@ from switchback.clock import SECOND_US, Clock, Interval, drift_us
 from switchback.errors import FormatError
 from switchback.server.door.tls_transport import NodeProtocol
 from switchback.server.feed_messages import AckSummary, AttachAgain, Reply
+from switchback.server.fleet_time.checks import APART_US
 from switchback.server.flow_control import BASE_BYTES, weight_bytes
-from switchback.server.time_checks import APART_US
 from switchback.timing import COMMIT_TICK_US
 from switchback.wire.frames import FROM_NODE, FrameReader, encode_frame
 from switchback.wire.limits import MAX_FRAME_BYTES, MAX_HELLO_BYTES
@@ -271,7 +271,7 @@ class Connection(NodeProtocol):
     def _keep(self, message: Send | Close) -> None:
         if self.unanswered and isinstance(self.unanswered[-1], Close):
             raise FormatError("nothing may follow Close")
-        if isinstance(message, Close) and self.hello.courier:
+        if isinstance(message, Close) and self.hello.is_forwarder:
             raise FormatError("a courier may not close a stream")
         if isinstance(message, Send):
             if (now := self._door.now()) is None:

@@ -14,18 +14,18 @@ from itertools import takewhile
 from typing import Protocol
 
 from switchback.api.status import JUMP_US
-from switchback.clock import SECOND_US, Clock, Fix, Interval
+from switchback.clock import SECOND_US, Clock, Interval, TimeBounds
 from switchback.server.catalog.credentials import Access
 from switchback.server.door.connection import LACKS_TIME, Connection
 from switchback.server.door.feed import FEED_LEAD_US, Dial, Feed
 from switchback.server.feed_messages import Introduce
+from switchback.server.fleet_time.checks import APART_US
+from switchback.server.fleet_time.gaps import GapWatch
 from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.briefing import MOST_WITNESSES, Admissions, Briefing, Report
 from switchback.server.placement.health import HUNG_AFTER_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import Member
 from switchback.server.ticks import until_tick_us
-from switchback.server.time_checks import APART_US
-from switchback.server.time_gaps import GapWatch
 from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US, SLOT_US
 from switchback.wire.calling import tag_of
 from switchback.wire.messages import PROTOCOL, Hello
@@ -81,7 +81,7 @@ class Door:
         self._introduction = introduction
         self._dial = dial
         self._health = HealthMonitor(clock, copies_needed)
-        self._time: Fix | None = None
+        self._time: TimeBounds | None = None
         self._gaps = GapWatch(clock)
         self._assignment = Assignment()
         self._admissions = Admissions()
@@ -398,7 +398,8 @@ class Door:
                     self._oldest_heard_us = min(self._oldest_heard_us, connection.heard_us)
         if now_us - self._checked_us >= RECHECK_EVERY_US:
             self._checked_us = now_us
-            self._recheck()
+            if not all(map(self._access.identify, {token for token, _ in self._admitted})):
+                self._recheck()  # All else that could end a node's right comes with a briefing.
 
     def _recheck(self) -> None:
         for (token, cluster), alike in list(self._admitted.items()):

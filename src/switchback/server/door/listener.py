@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from switchback.server.door.rounds import Rounds
 from switchback.server.door.tls_transport import NodeProtocol, Outbox, TlsTransport
 from switchback.server.door.waiting_room import WaitingRoom, has_hung_up
-from switchback.server.steady_clock import SteadyClock
+from switchback.server.fleet_time.steady_clock import SteadyClock
 from switchback.service.sockets import bind
 from switchback.wire.calling import delay_acknowledgements
 

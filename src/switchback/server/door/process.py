@@ -11,12 +11,14 @@ from switchback.config import TLS_NAME
 from switchback.server.door.door import Door
 from switchback.server.door.listener import Listener
 from switchback.server.feed_messages import Introduce
+from switchback.server.fleet_time.steady_clock import SteadyClock
 from switchback.server.placement.briefing import Briefing, Report
 from switchback.server.settings import ServerSettings
-from switchback.server.steady_clock import SteadyClock
 from switchback.wire.addresses import host_and_port
 
 _READ_BYTES = 1 << 20
+_PIECE_BYTES = 128 << 10
+"""TLS copies all that it is given twice. In pieces, those copies stay in the cache."""
 _DIAL_TIMEOUT_S = 5
 NICENESS = 5
 """A door gets a third of the CPU that an owner gets, when both want more than there is. A handshake is of no
@@ -47,8 +49,9 @@ class _Socket:
 
     def write(self, data: bytes) -> None:
         """The nodes' credit bounds what can pile up here."""
-        if not self._writer.is_closing():
-            self._writer.write(data)
+        for at in range(0, len(data), _PIECE_BYTES):
+            if not self._writer.is_closing():
+                self._writer.write(memoryview(data)[at : at + _PIECE_BYTES])
 
     def abort(self) -> None:
         self._writer.transport.abort()

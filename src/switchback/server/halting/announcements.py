@@ -1,136 +1,262 @@
-"""What has been said about each recent experiment: its last verdict, and the events that its webhook is owed.
+"""What has been said about each recent experiment: its last verdict, and the events that it owes.
 
 Each experiment has one key, changed by compare-and-swap. An event enters it in the same write that notes its
-cause, so there is one for each cause, whichever servers die.
+cause, so there is one for each cause, whichever servers die. Every `after_` method changes nothing if it
+has heard that news before.
 """
 
 import html
-from collections.abc import Callable
-from typing import Literal
+from collections.abc import Callable, Mapping
+from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
+from switchback import formats
 from switchback.analysis.report import DO_NOT_SHIP, SHIP, Verdict
 from switchback.metadata.store import MetaStore
 from switchback.schedule.durations import format_instant
-from switchback.schedule.versions import History, Trip
-from switchback.wording.states import given_reason
+from switchback.schedule.versions import ExperimentRecord
+from switchback.schedule.views import Summary
+from switchback.server.halting.events import Kind, Value, WebhookEvent
+from switchback.wording import events, states
+from switchback.wording.verdicts import worth_sentence
 
 ANNOUNCEMENTS = "announcements/"
 MAX_UNDELIVERED = 32
-"""Past this, the oldest suspension or change of verdict is dropped, if a later one replaces it."""
-
-Kind = Literal["suspended", "halted", "verdict", "finished"]
-
-
-class WebhookEvent(msgspec.Struct, frozen=True, kw_only=True):
-    id: str
-    """The same on every try."""
-    event: Kind
-    experiment: str
-    at: str
-    verdict: Verdict
-    may_ship: bool = False
-    trip: Trip | None
-    text: str
-    """For a chat channel, so `&`, `<` and `>` are escaped."""
+"""Past this, the oldest event is dropped that a later one of its kind replaces."""
+MAX_CLUSTERS = 100
+"""That an event names."""
+ITSELF = "switchback"
 
 
-def verdict_of_halt(history: History) -> Verdict | None:
+def verdict_of_halt(record: ExperimentRecord) -> Verdict | None:
     """The verdict that an experiment has for good, if it halted itself."""
-    if history.trip:
+    if record.trip and not record.launch:
         return "harmful"
-    return history.halting_verdict.given if history.halting_verdict else None
+    return record.halting_verdict.given if record.halting_verdict else None
+
+
+class Delivery(msgspec.Struct, frozen=True):
+    """To one address."""
+
+    taken: int = 0
+    """The number of the last event that it took."""
+    tries: int = 0
+    """Of the next one."""
+    next_try_us: int = 0
 
 
 class Announced(msgspec.Struct, frozen=True, kw_only=True):
-    format: Literal[1] = 1
+    format: formats.Announcements = 1
     verdict: Verdict = "undecided"
     headline: str = ""
+    values: tuple[Value, ...] = ()
     judged: str = ""
     """Stands for the history and the seals that the verdict is about."""
+    started: bool = False
     halted: bool = False
     resumes: int = 0
     finished: bool = False
     events: int = 0
     undelivered: tuple[WebhookEvent, ...] = ()
-    tries: int = 0
-    """Of the first undelivered event."""
-    next_try_us: int = 0
+    """Those that some address has yet to take."""
+    deliveries: dict[str, Delivery] = {}
+    """By a hash of the address."""
     suspended_us: int = 0
     """The start of the last suspension that was announced."""
+    suspensions: tuple[int, ...] = ()
+    """The starts of those that were announced, and whose ends were not."""
+    pauses: int = 0
+    """How many were announced."""
+    open_pauses: tuple[str, ...] = ()
+    """The ids of those whose ends were not."""
+    stopped_us: int | None = None
+    """When a halt or a pause was announced, until its receipts are."""
+    launch_steps: int = 0
+    """How many were announced: the launch itself, each of its stages, and its handover."""
 
     @property
     def may_ship(self) -> bool:
         return self.headline.startswith(SHIP) and not self.halted
 
-    def after_suspension(self, history: History, now_us: int) -> "Announced":
-        """One that is too small to stand in the way of a verdict is not worth a message."""
-        news = [one for one in history.suspended(now_us) if one.suspect and one.from_us > self.suspended_us]
-        if not news:
-            return self
-        text = f"{history.name} is suspended, because {news[-1].why}. {news[-1].trip.outlook}"
-        if candidate := news[-1].candidate:
-            text = f"{history.name} has suspended {candidate}, because {news[-1].why}. The others go on."
-        after = msgspec.structs.replace(self, suspended_us=news[-1].from_us)
-        return after._owing("suspended", history, now_us, text, news[-1].trip)
+    def after_changes(
+        self, record: ExperimentRecord, now_us: int, names: Mapping[str, str] = {}
+    ) -> "Announced":
+        """All that the history itself tells of. `names` are the credentials', by id."""
+        after = self.after_launch(record, now_us, names).after_start(record, now_us, names)
+        after = after.after_suspension(record, now_us)
+        return after.after_pauses(record, now_us, names).after_halt(record, now_us, names)
 
-    def after_halt(self, history: History, now_us: int) -> "Announced":
-        resumes = sum(gap.cause == "restore" for gap in history.gaps)
-        if resumes > self.resumes:
-            return msgspec.structs.replace(self, halted=False, resumes=resumes).after_halt(history, now_us)
-        if self.halted or history.halted_us is None or resumes < self.resumes:
+    def after_start(
+        self, record: ExperimentRecord, now_us: int, names: Mapping[str, str] = {}
+    ) -> "Announced":
+        if self.started or min(now_us, record.halted_us or now_us) < record.experiment.start_us:
             return self
-        after = msgspec.structs.replace(self, halted=True, verdict=verdict_of_halt(history) or self.verdict)
-        if history.halting_verdict and after.verdict != self.verdict:
-            text = f"{history.name}: {DO_NOT_SHIP} {history.halting_verdict.finding}"
-            after = after._owing("verdict", history, now_us, text)
-        how = (
-            "was paused by a restore"
-            if history.can_resume
-            else "was halted" + given_reason(history.halt_reason)
-        )
-        how = f"halted itself, because {history.halted_itself}" if history.halted_itself else how
+        after, first = replace(self, started=True), record.version_at(0)
+        if self.judged or self.halted or self.suspended_us:
+            return after  # An earlier release saw it begin.
+        by = names.get(first.author, first.author)
         return after._owing(
-            "halted", history, now_us, f"{history.name} {how}. Its nodes are told to run control."
+            "started", record, now_us, events.started(first.experiment, by), by=by, arms=first.experiment.arms
+        )
+
+    def after_launch(self, record: ExperimentRecord, now_us: int, names: Mapping[str, str]) -> "Announced":
+        """Of stages that begin between two looks, only the last is told."""
+        if (launch := record.launch) is None:
+            return self
+        after = self
+        if not self.started:  # It ended so long ago that all this was forgotten.
+            told = Announced().after_changes(replace(record.tested, webhook=""), now_us)
+            after = replace(told, finished=True)
+        after = replace(after, verdict="better", headline=launch.headline)
+        block = record.experiment.block_at(min(now_us, record.halted_us or now_us))
+        begun = sum(stage.first_block <= block for stage in launch.stages)
+        if (steps := 1 + begun + (launch.handed_over_us is not None)) <= self.launch_steps:
+            return after
+        after = replace(after, launch_steps=steps)
+        if record.halted_us is not None:
+            return after
+        kind: Kind = "handed_over" if launch.handed_over_us else "launched"
+        author = record.versions[-1].author
+        by = ITSELF if self.launch_steps and kind == "launched" else names.get(author, author)
+        return after._owing(kind, record, now_us, events.launched(record, now_us), by=by)
+
+    def after_suspension(self, record: ExperimentRecord, now_us: int) -> "Announced":
+        """One that is too small to stand in the way of a verdict is not worth a message."""
+        after, in_force = self, record.suspended(now_us)
+        if news := [one for one in in_force if one.suspect and one.from_us > self.suspended_us]:
+            after = replace(self, suspended_us=news[-1].from_us)
+            after = replace(after, suspensions=(*self.suspensions, news[-1].from_us))._owing(
+                "suspended",
+                record,
+                now_us,
+                events.suspended(record, news[-1]),
+                trip=news[-1].trip,
+                by=ITSELF,
+                clusters=news[-1].clusters[:MAX_CLUSTERS],
+                page=events.path_of_harm(record, news[-1]),
+            )
+        left = [one for one in in_force if one.from_us in after.suspensions]
+        if not (ended := set(after.suspensions) - {one.from_us for one in left}):
+            return after
+        after = replace(after, suspensions=tuple(sorted(set(after.suspensions) - ended)))
+        if record.state(now_us) != "running":
+            return after
+        told = [one for one in record.suspensions if one.from_us in ended]
+        text, trip = events.unsuspended(record, told, now_us), left[-1].trip if left else None
+        clusters = told[-1].clusters[:MAX_CLUSTERS] if told else ()
+        return after._owing("resumed", record, now_us, text, trip=trip, by=ITSELF, clusters=clusters)
+
+    def after_pauses(
+        self, record: ExperimentRecord, now_us: int, names: Mapping[str, str] = {}
+    ) -> "Announced":
+        after = self
+        for number, pause in enumerate(record.pauses):
+            if pause.is_restore:
+                continue
+            clusters = pause.clusters[:MAX_CLUSTERS]
+            if number >= self.pauses:
+                after = replace(after, open_pauses=(*after.open_pauses, pause.id), stopped_us=now_us)
+                text, by = events.paused(record, pause), pause.by_name or pause.by
+                after = after._owing(
+                    "paused", record, now_us, text, by=by, reason=pause.reason, clusters=clusters
+                )
+            if pause.until_us and pause.id in after.open_pauses:
+                after = replace(after, open_pauses=tuple(id for id in after.open_pauses if id != pause.id))
+                if record.state(pause.until_us) in ("waiting", "running"):
+                    by = names.get(pause.lifted_by, pause.lifted_by)
+                    text = events.unpaused(record, pause, by, now_us)
+                    after = after._owing("resumed", record, now_us, text, by=by, clusters=clusters)
+        return replace(after, pauses=max(self.pauses, len(record.pauses)))
+
+    def after_halt(self, record: ExperimentRecord, now_us: int, names: Mapping[str, str] = {}) -> "Announced":
+        resumes = [gap for gap in record.gaps if gap.cause == "restore"]
+        if len(resumes) > self.resumes:
+            after = replace(self, halted=False, resumes=len(resumes))
+            if self.halted:
+                by = names.get(resumes[-1].author, resumes[-1].author)
+                after = after._owing("resumed", record, now_us, events.unrestored(record, by), by=by)
+            return after.after_halt(record, now_us, names)
+        if self.halted or record.halted_us is None or len(resumes) < self.resumes:
+            return self
+        after = replace(self, halted=True, stopped_us=now_us, verdict=verdict_of_halt(record) or self.verdict)
+        if record.halting_verdict and after.verdict != self.verdict:
+            text = f"{record.name}: {DO_NOT_SHIP} {record.halting_verdict.finding}"
+            after = after._owing("verdict", record, now_us, text)
+        by = ITSELF if record.halted_itself else names.get(record.halted_by, record.halted_by)
+        text = events.halted(record, by)
+        return after._owing("halted", record, now_us, text, by=by, reason=record.halt_reason)
+
+    def after_receipts(
+        self, record: ExperimentRecord, now_us: int, stopped_us: int, all_clear: str
+    ) -> "Announced":
+        """Of the stop that was announced at `stopped_us`. With no sentence, there will be none."""
+        if self.stopped_us != stopped_us:
+            return self
+        after = replace(self, stopped_us=None)
+        return (
+            after._owing("on_control", record, now_us, f"{record.name}: {all_clear}") if all_clear else after
         )
 
     def after_results(
-        self, history: History, now_us: int, judged: str, verdict: Verdict, headline: str, all_sealed: bool
+        self,
+        record: ExperimentRecord,
+        now_us: int,
+        judged: str,
+        verdict: Verdict,
+        headline: str,
+        all_sealed: bool,
+        values: tuple[Value, ...] = (),
     ) -> "Announced":
-        before = self.after_halt(history, now_us)
-        if before.halted and history.halted_us is None:
+        """Call `after_changes` first, so that events keep their order."""
+        before = self.after_halt(record, now_us)
+        if before.launch_steps:
+            return before  # The launch came while these results were worked out.
+        if before.halted and record.halted_us is None:
             return before  # The halt came while these results were worked out.
-        finished = all_sealed and history.halted_us is None
-        after = msgspec.structs.replace(
-            before, verdict=verdict, headline=headline, judged=judged, finished=finished or self.finished
+        finished = all_sealed and record.halted_us is None
+        after = replace(before, verdict=verdict, headline=headline, values=values, judged=judged)
+        after = replace(after, finished=finished or self.finished)
+        phase = states.phase_of(Summary.of(record, now_us), all_sealed)
+        said = " ".join(
+            [
+                states.headline_in(phase, headline),
+                *(worth_sentence(each.metric, each.worth) for each in values if each.worth),
+            ]
         )
         if finished and not self.finished:
-            return after._owing("finished", history, now_us, f"{history.name} has finished. {headline}")
+            return after._owing("finished", record, now_us, f"{record.name} has finished. {said}")
         if (verdict, after.may_ship) != (before.verdict, before.may_ship):
-            return after._owing("verdict", history, now_us, f"{history.name}: {headline}")
+            return after._owing("verdict", record, now_us, f"{record.name}: {said}")
         return after
 
     def _owing(
-        self, kind: Kind, history: History, now_us: int, text: str, trip: Trip | None = None
+        self, kind: Kind, record: ExperimentRecord, now_us: int, text: str, **fields: Any
     ) -> "Announced":
-        if not history.webhook:
-            return self
+        if not record.webhook:
+            return replace(self, stopped_us=None)
+        about = record.experiment
         event = WebhookEvent(
-            id=f"{history.name}/{now_us}/{self.events + 1}",
+            id=f"{record.name}/{now_us}/{self.events + 1}",
             event=kind,
-            experiment=history.name,
+            experiment=record.name,
             at=format_instant(now_us),
             verdict=self.verdict,
-            may_ship=self.may_ship and kind != "suspended",
-            trip=trip or history.trip,
-            text=html.escape(text, quote=False),
+            may_ship=self.may_ship and kind in ("verdict", "finished"),
+            values=self.values,
+            description=about.description,
+            owner=about.owner,
+            link=about.link,
+            text=html.escape(text + f" Owner: {about.owner}." * bool(about.owner), quote=False),
+            trip=record.trip,
+            page=f"experiments/{record.name}",
         )
-        owed = [*self.undelivered, event]
+        owed = [*self.undelivered, replace(event, **fields)]
         if len(owed) > MAX_UNDELIVERED:
             latest = {each.event: each for each in owed}
             owed.remove(next(old for old in owed[1:] if old is not latest[old.event]))
-        return msgspec.structs.replace(self, events=self.events + 1, undelivered=tuple(owed))
+        return replace(self, events=self.events + 1, undelivered=tuple(owed))
 
 
 class Announcements:

@@ -3,10 +3,10 @@
 import asyncio
 import logging
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
+from switchback import formats
 from switchback.durable import make_folder, write_secret
 from switchback.periods import next_period
 from switchback.server.halting.halts import AskedHalt, Halts, LastRead
@@ -18,7 +18,7 @@ log = logging.getLogger(__name__)
 
 
 class _Content(msgspec.Struct, frozen=True):
-    format: Literal[1] = 1
+    format: formats.HaltStore = 1
     uncommitted: dict[str, AskedHalt] = {}
     last_read: LastRead = LastRead()
 

@@ -8,7 +8,7 @@ Results end when the halt was asked for. A server without fleet time cannot say 
 clock may be wrong. So it notes its own clocks, and works out the date from the halt's age when it commits.
 
 A pause takes the same way, under its own name (see `wire.stops`). It cannot be lifted before it is committed,
-and the history then keeps its id, so that no server which was late can make it again.
+and the record then keeps its id, so that no server which was late can make it again.
 """
 
 import asyncio
@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from switchback.clock import SECOND_US, ServerClock, SystemClock
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule.pauses import Pause
-from switchback.schedule.versions import History, Trip
+from switchback.schedule.versions import ExperimentRecord, Trip
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.credentials import Credential
 from switchback.wire.limits import MAX_EXPERIMENTS
@@ -108,10 +108,10 @@ class Halts:
             self._guard = catalog.guard
             experiments = {
                 name: KnownExperiment(
-                    frozenset(history.clusters()), history.is_halted_for_good, history.open_pauses
+                    frozenset(record.clusters()), record.is_halted_for_good, record.open_pauses
                 )
-                for name, history in catalog.histories.items()
-                if history.end_us > now.low_us
+                for name, record in catalog.records.items()
+                if record.end_us > now.low_us
             }
             credentials = tuple(one for one in catalog.access.credentials.values() if one.works(now))
             self._last_read = LastRead(credentials, experiments)
@@ -170,7 +170,7 @@ class Halts:
         known = self.last_read.experiments
         if name not in known and len(self.uncommitted.keys() - known.keys()) >= MAX_UNKNOWN_NAMES:
             raise UnavailableError(f"This server has no quorum, and knows no experiment named {name}.")
-        is_known = name in known or name in self._catalog.histories
+        is_known = name in known or name in self._catalog.records
         earlier = self.in_force().get(name)
         if earlier is None or (earlier.is_blind and not is_known):
             self.obey({**self.uncommitted, name: halt if is_known else replace(halt, is_blind=True)})
@@ -183,20 +183,20 @@ class Halts:
             self.obey({**self.uncommitted, name: asked})
         return name
 
-    async def commit(self, name: str) -> History:
+    async def commit(self, name: str) -> ExperimentRecord:
         """Of a halt or a pause that waits. On UnavailableError it goes on waiting."""
         halt = self.uncommitted[name]
         try:
             if halt.is_blind:
                 await self._catalog.read()
                 self._catalog.check_restored()
-                self._catalog.history(name)
+                self._catalog.record_of(name)
                 if not self._is_meant(name, halt := self.uncommitted.get(name, halt)):
                     raise InputError(f"{name} was created after this halt was asked for.")
             if halt.pause:
-                history = await self._catalog.pause(halt.pause[0], halt.pause[1].dated(self._date_us(halt)))
+                record = await self._catalog.pause(halt.pause[0], halt.pause[1].dated(self._date_us(halt)))
             else:
-                history = await self._catalog.halt(
+                record = await self._catalog.halt(
                     name, halt.by, halt.trip, self._date_us(halt), reason=halt.reason
                 )
         except InputError as error:
@@ -205,7 +205,7 @@ class Halts:
             self._forget(name)
             raise
         self._forget(name)
-        return history
+        return record
 
     async def run(self) -> None:
         while True:
@@ -222,18 +222,18 @@ class Halts:
                     log.warning("dropping the halt of %s: %s", name, error)
 
     def _is_stored(self, name: str, halt: AskedHalt) -> bool:
-        if (history := self._catalog.histories.get(halt.pause[0] if halt.pause else name)) is None:
+        if (record := self._catalog.records.get(halt.pause[0] if halt.pause else name)) is None:
             return False
-        return history.is_halted_for_good or bool(halt.pause and history.has_pause(halt.pause[1].id))
+        return record.is_halted_for_good or bool(halt.pause and record.has_pause(halt.pause[1].id))
 
     def _is_meant(self, name: str, halt: AskedHalt) -> bool:
         """It is, unless the experiment is surely newer. A wall clock's word is not enough for that."""
-        history, now = self._catalog.histories.get(name), self._catalog.now()
-        if not (halt.is_blind and history and now):
+        record, now = self._catalog.records.get(name), self._catalog.now()
+        if not (halt.is_blind and record and now):
             return True
         if halt.undated and not halt.undated[0] == self._clock.boot() != "":
             return True
-        return not self._date_us(halt) + SECOND_US < history.versions[0].created_us <= now.high_us + SECOND_US
+        return not self._date_us(halt) + SECOND_US < record.versions[0].created_us <= now.high_us + SECOND_US
 
     def _date_us(self, halt: AskedHalt) -> int:
         if halt.undated is None:

@@ -20,7 +20,7 @@ from switchback.api.scans import Event, Failed
 from switchback.errors import InputError, NotFoundError, UnavailableError
 from switchback.log.chain import Head
 from switchback.schedule.rules import SETTLES_WITHIN_RANGE_US, check_range, suggestion
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.schedule.views import Summary
 from switchback.schedule.withdrawn import withdrawn_in
 from switchback.server.catalog.catalog import Catalog
@@ -32,6 +32,7 @@ from switchback.server.results.outliving import CatchingUpError
 from switchback.server.results.owners import Owners, awaited, served_clusters
 from switchback.server.results.reader import Reader
 from switchback.server.results.screens import audited, with_ranking
+from switchback.server.results.stand_ins import StandIns
 from switchback.server.results.verdicts import beside
 from switchback.server.scans.pool import ScanPool
 from switchback.server.scans.scan import Scan
@@ -55,15 +56,17 @@ class _Clusters(msgspec.Struct, frozen=True):
 class _Declared(msgspec.Struct, frozen=True):
     settles_within_us: int | None = None
     """Judge the run as if its file had said this."""
+    patience_us: int | None = None
+    """If current results take longer, a running experiment's last ones may stand in, with their age."""
 
 
 class _Span(msgspec.Struct, frozen=True):
     first_block: int = 0
     end_block: int | None = None
 
-    def of(self, history: History) -> range:
+    def of(self, record: ExperimentRecord) -> range:
         """A span that reaches outside the experiment has no blocks there."""
-        blocks = history.experiment.blocks
+        blocks = record.experiment.blocks
         end_block = blocks if self.end_block is None else self.end_block
         return range(*(min(max(block, 0), blocks) for block in (self.first_block, end_block)))
 
@@ -73,18 +76,20 @@ class _Page(_Span, frozen=True):
     after: str | None = None
 
 
-def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) -> list[web.RouteDef]:
-    def history_of(request: web.Request) -> History:
-        return catalog.history(request.match_info["name"])
+def routes(
+    catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool, stand_ins: StandIns
+) -> list[web.RouteDef]:
+    def history_of(request: web.Request) -> ExperimentRecord:
+        return catalog.record_of(request.match_info["name"])
 
     async def blocks(request: web.Request, query: _Page) -> BlockPage:
         """Up to 1,000 sealed blocks, by cluster and number."""
-        history = history_of(request)
-        clusters = _clusters(history, query.cluster)
-        page = await patiently(block_page(reader, history.name, clusters, query.of(history), _after(query)))
-        history = history_of(request)
-        standing = (each for each in page.blocks if not history.is_lost(each.cluster, each.block))
-        return BlockPage([with_names(each, history) for each in standing], page.next)
+        record = history_of(request)
+        clusters = _clusters(record, query.cluster)
+        page = await patiently(block_page(reader, record.name, clusters, query.of(record), _after(query)))
+        record = history_of(request)
+        standing = (each for each in page.blocks if not record.is_lost(each.cluster, each.block))
+        return BlockPage([with_names(each, record) for each in standing], page.next)
 
     async def clusters(request: web.Request, query: _Clusters) -> list[str]:
         """The clusters that have a block."""
@@ -92,14 +97,14 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
 
     async def waiting(request: web.Request, query: _Clusters) -> Waits:
         """Each cluster's first block that has ended and is not sealed."""
-        history = history_of(request)
-        clusters = _clusters(history, query.cluster)
+        record = history_of(request)
+        clusters = _clusters(record, query.cluster)
         reports = await owners.reports()
         blocks = [
             block
             for report in reports
             for block in report.waiting
-            if block.experiment == history.name and block.cluster in clusters
+            if block.experiment == record.name and block.cluster in clusters
         ]
         return Waits(waiting_blocks(blocks), sorted(clusters - served_clusters(reports)))
 
@@ -110,21 +115,27 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
 
     async def verdict(request: web.Request, query: _Declared) -> Results:
         """The verdict, with effects, intervals and checks."""
-        history = history_of(request)
+        record = history_of(request)
         check_range("settles_within", query.settles_within_us or 0, SETTLES_WITHIN_RANGE_US)
         stored = query.settles_within_us is None
         analysis = results if stored else partial(results, settles_within_us=query.settles_within_us)
-        others, hidden = beside(history, catalog, [caller(request).scope])
-        found = await patiently(reader.analyze(history, analysis, others, hidden, keep=stored))
-        found = await patiently(with_ranking(found, reader, history))
-        phase = phase_of(Summary.of(history, catalog.known_now().middle_us), not found.running)
+        others, hidden = beside(record, catalog, [caller(request).scope])
+        find = partial(reader.analyze, record, analysis, others, hidden, keep=stored)
+        if not stored:
+            found = await patiently(find())
+        elif query.patience_us is None or record.state(catalog.known_now().high_us) != "running":
+            found = await patiently(stand_ins.current(record, hidden, find))
+        else:
+            found = await patiently(stand_ins.within(query.patience_us, record, hidden, find))
+        found = await patiently(with_ranking(found, reader, record))
+        phase = phase_of(Summary.of(record, catalog.known_now().middle_us), not found.running)
         return results_in(phase, found)
 
     async def by_label(request: web.Request) -> list[Breakdown]:
         """For each of the experiment's labels, the effects by value."""
-        history = history_of(request)
-        aside = pairs_set_aside(await verdict(request, _Declared())) if history.set_asides else ()
-        return await patiently(reader.analyze(history, breakdowns, aside))
+        record = history_of(request)
+        aside = pairs_set_aside(await verdict(request, _Declared())) if record.set_asides else ()
+        return await patiently(reader.analyze(record, breakdowns, aside))
 
     async def as_pilot(request: web.Request) -> Pilot:
         """The run as history to plan another from."""
@@ -145,18 +156,18 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
     async def scanned(
         request: web.Request, kind: Literal["audit", "export"], span: _Span
     ) -> web.StreamResponse:
-        history, cluster = history_of(request), request.match_info["cluster"]
-        _clusters(history, [cluster])
-        wanted = span.of(history)
+        record, cluster = history_of(request), request.match_info["cluster"]
+        _clusters(record, [cluster])
+        wanted = span.of(record)
 
         async def scan() -> Scan:
-            seals = await reader.seals(history.name, [cluster], asked=True)
+            seals = await reader.seals(record.name, [cluster], asked=True)
             head = seals.heads.get(cluster, Head())
             digests = {line.seal.plan.block: line.digest async for line in seals.lines({cluster: wanted})}
-            digests = {b: digest for b, digest in digests.items() if not history.is_lost(cluster, b)}
+            digests = {b: digest for b, digest in digests.items() if not record.is_lost(cluster, b)}
             late = {block: count for block, count in seals.late.get(cluster, {}).items() if block in digests}
             expiry = (await scans.retention.policy()).expiry
-            lost = tuple(span for each in catalog.histories.values() for span in each.lost_spans_us(cluster))
+            lost = tuple(span for each in catalog.records.values() for span in each.lost_spans_us(cluster))
             return Scan(
                 kind,
                 history_of(request),
@@ -188,48 +199,48 @@ def routes(catalog: Catalog, reader: Reader, owners: Owners, scans: ScanPool) ->
 
 
 async def story_of(
-    catalog: Catalog, reader: Reader, owners: Owners, history: History, cluster: str, block: int
+    catalog: Catalog, reader: Reader, owners: Owners, record: ExperimentRecord, cluster: str, block: int
 ) -> Story:
-    _clusters(history, [cluster])
-    if block >= history.blocks or cluster not in history.clusters_at(block):
+    _clusters(record, [cluster])
+    if block >= record.blocks or cluster not in record.clusters_at(block):
         raise NotFoundError(
-            f"{cluster} has no block {block} in {history.name}. `switchback schedule` lists them."
+            f"{cluster} has no block {block} in {record.name}. `switchback schedule` lists them."
         )
-    is_lost = history.is_lost(cluster, block)  # After a rollback, it may have a second seal.
-    story = None if is_lost else await patiently(sealed_story(reader, history.name, cluster, block))
-    story = story or await patiently(_unsealed_story(catalog, reader, owners, history, cluster, block))
-    seal = story.seal and with_names(story.seal, history)
+    is_lost = record.is_lost(cluster, block)  # After a rollback, it may have a second seal.
+    story = None if is_lost else await patiently(sealed_story(reader, record.name, cluster, block))
+    story = story or await patiently(_unsealed_story(catalog, reader, owners, record, cluster, block))
+    seal = story.seal and with_names(story.seal, record)
     return msgspec.structs.replace(
         story,
         seal=seal,
-        after_halt=story.end_us > (history.halted_us or story.end_us),
+        after_halt=story.end_us > (record.halted_us or story.end_us),
         withdrawn=withdrawn_in(
-            history, cluster, block, now.middle_us if (now := catalog.now()) else story.end_us
+            record, cluster, block, now.middle_us if (now := catalog.now()) else story.end_us
         ),
     )
 
 
 async def _unsealed_story(
-    catalog: Catalog, reader: Reader, owners: Owners, history: History, cluster: str, block: int
+    catalog: Catalog, reader: Reader, owners: Owners, record: ExperimentRecord, cluster: str, block: int
 ) -> Story:
-    start_us, end_us = history.experiment.start_of(block), history.experiment.start_of(block + 1)
+    start_us, end_us = record.experiment.start_of(block), record.experiment.start_of(block + 1)
     story = Story(
-        experiment=history.name,
+        experiment=record.name,
         cluster=cluster,
         block=block,
         state="waiting",
         start_us=start_us,
         end_us=end_us,
     )
-    if history.is_lost(cluster, block):
+    if record.is_lost(cluster, block):
         return msgspec.structs.replace(story, state="lost")
     if (now_us := catalog.known_now().middle_us) < end_us:
         return msgspec.structs.replace(story, state="future" if now_us < start_us else "running")
     view = await owners.view(cluster)
     for waiting in view.waiting:
-        if (waiting.experiment, waiting.block) == (history.name, block):
+        if (waiting.experiment, waiting.block) == (record.name, block):
             return msgspec.structs.replace(story, waiting_for=awaited(view, waiting.streams))
-    return await sealed_story(reader, history.name, cluster, block) or story
+    return await sealed_story(reader, record.name, cluster, block) or story
 
 
 async def patiently(work: Awaitable[T]) -> T:
@@ -265,12 +276,12 @@ async def _stream(request: web.Request, scans: ScanPool, scan: Scan) -> web.Stre
     return response
 
 
-def _clusters(history: History, named: list[str]) -> set[str]:
-    known = history.clusters()
+def _clusters(record: ExperimentRecord, named: list[str]) -> set[str]:
+    known = record.clusters()
     for cluster in named:
         if cluster not in known:
             hint = suggestion(cluster, known) or " `switchback schedule` lists those that it has."
-            raise NotFoundError(f"{history.name} has no cluster named {cluster[:160]!r}.{hint}")
+            raise NotFoundError(f"{record.name} has no cluster named {cluster[:160]!r}.{hint}")
     return set(named) or known
 
 

@@ -8,14 +8,15 @@ from typing import Annotated, Any
 import msgspec
 from aiohttp import web
 
+from switchback.analysis.plans.apart import kept_apart
 from switchback.errors import InputError, UnavailableError
-from switchback.schedule import changes, rules
+from switchback.schedule import changes, rules, webhooks
 from switchback.schedule.assignment import Coin
 from switchback.schedule.changes import Change, SetAsideChange
 from switchback.schedule.experiment import DEFAULT_COIN, Experiment
 from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.starts import soonest_start_us
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary, schedule_view
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.halting.halt_store import HaltDisk
@@ -30,6 +31,7 @@ from switchback.server.http.base import (
 from switchback.server.http.routes import get, post
 from switchback.server.placement.shares import check_share
 from switchback.server.results.disk_forecast import Forecaster
+from switchback.server.results.shared_targets import flipping_together
 from switchback.wire.limits import Instant
 
 
@@ -47,7 +49,9 @@ class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     )
     """The same on every try of one request."""
     webhook: str | None = None
-    """Where to post the experiment's events. An edit removes it with "", and keeps it with null."""
+    """Addresses for the experiment's events, with spaces between.
+
+    An edit removes it with "", and keeps it with null."""
     force: bool = False
     """Go ahead even if the disks are forecast to fill."""
 
@@ -84,8 +88,8 @@ def routes(
     def submitted(request: web.Request, body: Submission) -> Experiment:
         require_clusters(request, body.experiment.weights)
         if body.webhook:
-            rules.check_webhook(body.webhook)
-        stored = catalog.histories.get(body.experiment.name)
+            webhooks.check(body.webhook)
+        stored = catalog.records.get(body.experiment.name)
         fields = msgspec.structs.asdict(body.experiment)
         fields["coin"] = fields["coin"] or (stored.experiment.coin if stored else DEFAULT_COIN)
         if fields["start_us"] is None:
@@ -94,8 +98,16 @@ def routes(
             )
         experiment = Experiment(**fields)
         rules.check(experiment)
-        check_share(caller(request).scope, catalog.histories, experiment, now_us())
+        check_share(caller(request).scope, catalog.records, experiment, now_us())
         return experiment
+
+    async def with_shared_targets(experiment: Experiment, body: Submission) -> Experiment:
+        """If the owners give no answer in time, a shared target's agent still keeps it on control."""
+        reports = await forecaster.reports_before(experiment) if forecaster else None
+        is_coin_named = body.experiment.coin is not None or experiment.name in catalog.records
+        together = flipping_together(experiment, is_coin_named, reports or ())
+        rules.check(together)
+        return together
 
     async def forecast(experiment: Experiment, force: bool) -> DiskForecast | None:
         return await forecaster.admit(experiment, force) if forecaster else None
@@ -105,22 +117,22 @@ def routes(
     async def listing(request: web.Request) -> Listing:
         """Every experiment."""
         seen = catalog.within(caller(request).scope)
-        return Listing([Summary.of(each, now_us()) for each in seen.histories.values()], dict(seen.broken))
+        return Listing([Summary.of(each, now_us()) for each in seen.records.values()], dict(seen.broken))
 
     @open_to_teams
-    async def histories(request: web.Request) -> list[History]:
+    async def records(request: web.Request) -> list[ExperimentRecord]:
         """Every experiment's versions, as stored."""
         seen = catalog.within(caller(request).scope)
-        return [history.public() for history in seen.histories.values()]
+        return [record.public() for record in seen.records.values()]
 
     async def show(request: web.Request) -> Summary:
         """One experiment."""
-        return Summary.of(catalog.history(request.match_info["name"]), now_us())
+        return Summary.of(catalog.record_of(request.match_info["name"]), now_us())
 
     async def schedule(request: web.Request, query: _Window) -> ScheduleView:
         """Each cluster's arms. With `blocks` alone, those around the present."""
-        history = catalog.history(request.match_info["name"])
-        return schedule_view(history, now_us(), query.cluster, query.first_block, query.blocks)
+        record = catalog.record_of(request.match_info["name"])
+        return schedule_view(record, now_us(), query.cluster, query.first_block, query.blocks)
 
     @open_to_teams
     async def create(request: web.Request, body: Submission) -> Change:
@@ -134,27 +146,32 @@ def routes(
     def check_not_anothers(request: web.Request, body: Submission) -> None:
         """Names are the whole install's, so a team learns that one is taken. It learns nothing else."""
         require_clusters(request, body.experiment.weights)
-        stored = catalog.histories.get(body.experiment.name)
+        stored = catalog.records.get(body.experiment.name)
         if stored and not caller(request).scope.covers_all(stored.named_clusters()):
             raise rules.refuse("name", f"{stored.name} is taken. Choose a new name.")
 
     async def created(request: web.Request, body: Submission) -> Change:
         experiment = submitted(request, body)
         found = None
-        if experiment.name not in catalog.histories:
+        if experiment.name not in catalog.records:
+            experiment = await with_shared_targets(experiment, body)
             found = await forecast(experiment, body.force)
-            if body.experiment.start_us is None:
-                experiment = submitted(request, body)  # The forecast took some time.
+            if body.experiment.start_us is None:  # Those took some time.
+                experiment = msgspec.structs.replace(submitted(request, body), coin=experiment.coin)
             elif catch_up:
                 await catch_up(experiment.start_us)
-        change = await catalog.create(experiment, caller(request).id, body.request, body.webhook or "")
-        return msgspec.structs.replace(change, disk=found)
+        change = await catalog.create(
+            experiment, caller(request).id, body.request, body.webhook or "", kept_apart
+        )
+        return msgspec.structs.replace(change, disk=found, coin=catalog.records[change.name].experiment.coin)
 
     async def edit(request: web.Request, body: Submission) -> Change:
         """Change the blocks that no grant covers yet."""
         _check_name(request, body)
         experiment = submitted(request, body)
-        found = await forecast(experiment, body.force) if experiment.name in catalog.histories else None
+        found = None
+        if experiment.name in catalog.records:
+            found = await forecast(await with_shared_targets(experiment, body), body.force)
         change = await catalog.edit(experiment, caller(request).id, body.request, body.webhook)
         return msgspec.structs.replace(change, disk=found)
 
@@ -162,13 +179,13 @@ def routes(
     async def apply(request: web.Request, body: Submission) -> Change:
         """Create it, or else edit it. If it says this already nothing changes, even after its end or halt."""
         _check_name(request, body)
-        if body.experiment.name not in catalog.within(caller(request).scope).histories:
+        if body.experiment.name not in catalog.within(caller(request).scope).records:
             try:
                 return await create(request, body)
             except InputError:  # Another call may have just created it.
-                if body.experiment.name not in catalog.within(caller(request).scope).histories:
+                if body.experiment.name not in catalog.within(caller(request).scope).records:
                     raise
-        stored = catalog.history(body.experiment.name)
+        stored = catalog.record_of(body.experiment.name)
         same = changes.unchanged(stored, submitted(request, body))
         return same if same and body.webhook in (None, stored.webhook) else await edit(request, body)
 
@@ -185,7 +202,7 @@ def routes(
         scope, known = caller(request).scope, halts.last_read.experiments.get(name)
         if not scope.covers_any(known.clusters if known else ()):
             await catalog.read()  # The last read may be older than the experiment, or than an edit.
-            catalog.within(scope, shared=True).history(name)
+            catalog.within(scope, shared=True).record_of(name)
         catalog.check_restored()
         asked = halts.asked_now(caller(request).id, changes.halt_reason(query.reason))
         halts.ask(name, asked)
@@ -200,7 +217,7 @@ def routes(
             return _partial(name, halts.last_read.experiments, synced=await saving)
 
     return [
-        get("/v1/histories", histories),
+        get("/v1/histories", records),
         get("/v1/experiments", listing),
         post("/v1/experiments", create),
         get("/v1/experiments/{name}", show),

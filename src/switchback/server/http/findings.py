@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 import msgspec
 from aiohttp import web
@@ -11,40 +12,42 @@ from aiohttp import web
 from switchback.analysis.results import results
 from switchback.api.status import Concern
 from switchback.errors import SwitchbackError
-from switchback.schedule.versions import History, decode_history
+from switchback.schedule.versions import ExperimentRecord, decode_record
 from switchback.segments.replicated.https import ROOT
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.http.questions import Answer, Question
 from switchback.server.results.fleet import exclusions, latest_seals
 from switchback.server.results.reader import Reader
+from switchback.server.results.stand_ins import StandIns
 from switchback.server.results.verdicts import basis_of, beside, judged
 from switchback.service.http import json_response
 
 log = logging.getLogger(__name__)
 
 
-def routes(catalog: Catalog, reader: Reader) -> list[web.RouteDef]:
-    async def exclusions_of(history: History) -> list[Concern]:
-        return list(exclusions(await latest_seals(reader, history), [history]))
+def routes(catalog: Catalog, reader: Reader, stand_ins: StandIns) -> list[web.RouteDef]:
+    async def exclusions_of(record: ExperimentRecord) -> list[Concern]:
+        return list(exclusions(await latest_seals(reader, record), [record]))
 
-    finders: dict[str, Callable[[History], Awaitable[object]]] = {
-        "basis": lambda history: basis_of(history, reader),
-        "exclusions": lambda history: reader.remembered(history, exclusions_of),
+    finders: dict[str, Callable[[ExperimentRecord], Awaitable[object]]] = {
+        "basis": lambda record: basis_of(record, reader),
+        "exclusions": lambda record: reader.remembered(record, exclusions_of),
     }
 
-    def history_of(question: Question) -> History:
+    def history_of(question: Question) -> ExperimentRecord:
         """The answer is about the server's own copy. If ours is equal, it has its design worked out."""
-        ours, theirs = catalog.histories.get(question.experiment), bytes(question.history)
-        return ours if ours and ours.encode() == theirs else decode_history(theirs)
+        ours, theirs = catalog.records.get(question.experiment), bytes(question.record)
+        return ours if ours and ours.encode() == theirs else decode_record(theirs)
 
     async def verdict(request: web.Request) -> web.Response:
-        history = history_of(msgspec.json.decode(await request.read(), type=Question))
+        record = history_of(msgspec.json.decode(await request.read(), type=Question))
         # This headline is stored, for the webhook and for everyone who may see the experiment.
         readers = (
             each for each in catalog.access.credentials.values() if each.role != "node" and not each.revoked
         )
-        others, hidden = beside(history, catalog, (each.scope for each in readers))
-        return json_response(judged(await reader.analyze(history, results, others, hidden)))
+        others, hidden = beside(record, catalog, (each.scope for each in readers))
+        find = partial(reader.analyze, record, results, others, hidden)
+        return json_response(judged(await stand_ins.current(record, hidden, find)))
 
     async def answer(number: int, question: Question) -> Answer:
         try:

@@ -20,11 +20,11 @@ def routes(catalog: Catalog, meta: MetaStore) -> list[web.RouteDef]:
             each
             for each in found
             if scope.is_whole
-            or (scope.covers(each.subject) if each.action == "mark" else each.subject in seen.histories)
+            or (scope.covers(each.subject) if each.action == "mark" else each.subject in seen.records)
         ]
 
     async def experiment(request: web.Request) -> list[Event]:
         """Who created, edited and halted the experiment, marked its nodes, or ended it with a restore."""
-        return await events(meta, catalog, catalog.history(request.match_info["name"]), admin=False)
+        return await events(meta, catalog, catalog.record_of(request.match_info["name"]), admin=False)
 
     return [get("/v1/history", install), get("/v1/experiments/{name}/history", experiment)]

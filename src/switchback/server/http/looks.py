@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 from aiohttp import web
 
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.store import Peer
 from switchback.server.catalog.catalog import Catalog
@@ -24,9 +24,9 @@ class _Wanted(msgspec.Struct, frozen=True):
 def routes(catalog: Catalog, survey: Survey) -> list[web.RouteDef]:
     async def look(request: web.Request) -> web.Response:
         wanted = await read_json(request, _Wanted)
-        if not catalog.histories.keys() >= {*wanted.judged, *wanted.watched}:
+        if not catalog.records.keys() >= {*wanted.judged, *wanted.watched}:
             await catalog.read()
-        judged, watched = (list(map(catalog.history, names)) for names in (wanted.judged, wanted.watched))
+        judged, watched = (list(map(catalog.record_of, names)) for names in (wanted.judged, wanted.watched))
         found = await survey.look(judged, watched, wanted.scope, wanted.quick)
         return web.Response(body=msgspec.msgpack.encode(found))
 
@@ -41,7 +41,11 @@ class ServerSurvey:
         self._server = server
 
     async def look(
-        self, judged: Sequence[History], watched: Sequence[History], scope: Scope, quick: bool = False
+        self,
+        judged: Sequence[ExperimentRecord],
+        watched: Sequence[ExperimentRecord],
+        scope: Scope,
+        quick: bool = False,
     ) -> Look:
         wanted = _Wanted([each.name for each in judged], [each.name for each in watched], scope, quick)
         answer = await self._transport.call(self._server, "POST", "look", msgspec.json.encode(wanted))

@@ -12,12 +12,21 @@ from switchback.api.status import Concern, Standing
 from switchback.errors import NotFoundError, SwitchbackError, UnavailableError
 from switchback.ledger.seal import Seal
 from switchback.metadata.store import MetaStore
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.history import events
 from switchback.server.catalog.scope import Scope
-from switchback.server.http.base import caller, is_open_to_teams, open_to_teams, public, works_offline
+from switchback.server.http.base import (
+    caller,
+    caller_as,
+    is_open_to_halt_role,
+    is_open_to_teams,
+    open_to_halt_role,
+    open_to_teams,
+    public,
+    works_offline,
+)
 from switchback.server.http.blocks import patiently, story_of
 from switchback.server.http.looks import ServerSurvey
 from switchback.server.http.routes import get
@@ -41,86 +50,111 @@ def routes(
     def now_us() -> int:
         return catalog.known_now().middle_us
 
-    async def attention_to(history: History, all_sealed: bool, scope: Scope) -> tuple[list[Concern], str]:
+    async def attention_to(
+        record: ExperimentRecord, all_sealed: bool, scope: Scope
+    ) -> tuple[list[Concern], str]:
         """What holds it up, and what is back on control. Its verdict speaks for itself."""
-        is_over = all_sealed or history.halted_us is not None
-        status = (await survey.look([], [] if is_over else [history], scope, quick=True)).status
-        if any(history.name in c.experiments for c in filter(concerns.is_exposure, status.attention)):
+        is_over = all_sealed or record.halted_us is not None
+        status = (await survey.look([], [] if is_over else [record], scope, quick=True)).status
+        if any(record.name in c.experiments for c in filter(concerns.is_exposure, status.attention)):
             # A quick look may be older than the receipts on which `halt` has just exited with 0.
-            status = (await survey.look([], [] if is_over else [history], scope)).status
+            status = (await survey.look([], [] if is_over else [record], scope)).status
         found = [
-            c for c in status.attention if history.name in c.experiments or (c.holds_up_all and not is_over)
+            c for c in status.attention if record.name in c.experiments or (c.holds_up_all and not is_over)
         ]
         found = [each for each in found if each.kind != "verdict"]  # Its standing tells of a pause.
-        receipts = "".join(each.receipts for each in status.experiments if each.name == history.name)
+        receipts = "".join(each.receipts for each in status.experiments if each.name == record.name)
         return found if is_over else [*found, *concerns.of_busy(status.servers)], receipts
 
     async def standing(request: web.Request) -> Standing:
         """Where the experiment stands, and what holds it up."""
-        history = catalog.history(request.match_info["name"])
-        summary = Summary.of(history, now_us())
-        all_sealed = summary.state == "finished" and (await patiently(basis_of(history, reader))).all_sealed
+        record = catalog.record_of(request.match_info["name"])
+        summary = Summary.of(record, now_us())
+        all_sealed = summary.state == "finished" and (await patiently(basis_of(record, reader))).all_sealed
         phase = states.phase_of(summary, all_sealed)
-        attention, receipts = await attention_to(history, all_sealed, caller(request).scope)
+        attention, receipts = await attention_to(record, all_sealed, caller(request).scope)
         return Standing(phase, states.standing(summary, phase, receipts), attention)
 
     async def overview_of(request: web.Request) -> Overview:
         """The results, past looks, the grid of blocks and the history."""
-        history = catalog.history(request.match_info["name"])
-        others, hidden = beside(history, catalog, [caller(request).scope])
-        found = await patiently(reader.analyze(history, findings, others, hidden))
-        found = replace(found, results=await patiently(with_ranking(found.results, reader, history)))
+        record = catalog.record_of(request.match_info["name"])
+        others, hidden = beside(record, catalog, [caller(request).scope])
+        found = await patiently(reader.analyze(record, findings, others, hidden))
+        found = replace(found, results=await patiently(with_ranking(found.results, reader, record)))
         seals, (attention, receipts), done = await asyncio.gather(
-            patiently(reader.seals(history.name, history.clusters())),
-            attention_to(history, not found.results.running, caller(request).scope),
-            events(meta, catalog, history, admin=False),
+            patiently(reader.seals(record.name, record.clusters())),
+            attention_to(record, not found.results.running, caller(request).scope),
+            events(meta, catalog, record, admin=False),
         )
         return await asyncio.to_thread(
-            overview, found, history, now_us(), seals.late, attention, done, receipts
+            overview, found, record, now_us(), seals.late, attention, done, receipts
         )
 
+    def actions(request: web.Request, record: ExperimentRecord) -> list[str]:
+        """Those that would work."""
+        stops, lifts = caller_as(request, "halt"), caller_as(request, "admin")
+        if record.state(now_us()) not in ("waiting", "running"):
+            return []
+        clusters, pauses = [*record.named_clusters()], record.paused(now_us())
+        may_stop = stops and stops.scope.covers_any(clusters)
+        allowed = {
+            "pause": may_stop and all(each.clusters or each.ends_us for each in pauses),
+            "resume": pauses and lifts and lifts.scope.covers_all(clusters),
+            "halt": may_stop,
+        }
+        return [action for action, is_allowed in allowed.items() if is_allowed]
+
+    @open_to_halt_role
     @open_to_teams
     async def experiments(request: web.Request) -> web.Response:
-        scope = caller(request).scope
-        histories = sorted(catalog.within(scope).histories.values(), key=lambda history: -history.end_us)
-        look, at_us = await survey.look(histories, histories, scope), now_us()
-        rows = [listing.row(each, at_us, look.briefs.get(each.name), look.status) for each in histories]
+        """A `halt` token gets no verdicts, and no links."""
+        scope, reads = caller(request).scope, caller(request).role != "halt"
+        records = sorted(catalog.within(scope).records.values(), key=lambda record: -record.end_us)
+        look, at_us = await survey.look(records if reads else [], records, scope), now_us()
+        rows = [listing.row(each, at_us, look.briefs.get(each.name), look.status) for each in records]
         return await _page(
-            "experiments", rows=listing.ordered(rows, look.status.attention), status=look.status, now_us=at_us
+            "experiments",
+            rows=listing.ordered(rows, look.status.attention),
+            status=look.status,
+            now_us=at_us,
+            reads=reads,
+            actions={each.name: actions(request, each) for each in records},
         )
 
     async def experiment(request: web.Request) -> web.Response:
-        return await _page("experiment", view=await overview_of(request), served=True)
+        view = await overview_of(request)
+        its = actions(request, catalog.record_of(view.summary.name))
+        return await _page("experiment", view=view, served=True, actions=its)
 
     async def block(request: web.Request) -> web.Response:
-        history = catalog.history(request.match_info["name"])
+        record = catalog.record_of(request.match_info["name"])
         cluster, number = request.match_info["cluster"], int(request.match_info["block"])
-        story = await story_of(catalog, reader, owners, history, cluster, number)
+        story = await story_of(catalog, reader, owners, record, cluster, number)
         return await _page(
             "block",
             story=story,
-            arm=arm_at(history, cluster, number),
-            neighbours=_neighbours(history, cluster, number),
-            metrics=history.version_at(number).experiment.metrics,
-            set_aside=reasons_set_aside(history, number),
+            arm=arm_at(record, cluster, number),
+            neighbours=_neighbours(record, cluster, number),
+            metrics=record.version_at(number).experiment.all_metrics,
+            set_aside=reasons_set_aside(record, number),
         )
 
     @open_to_teams
     async def fleet(request: web.Request) -> web.Response:
         seen = catalog.within(scope := caller(request).scope)
-        histories, runs = recent(seen), list[list[Seal]]()
+        records, runs = recent(seen), list[list[Seal]]()
 
-        async def add_runs(history: History) -> None:
+        async def add_runs(record: ExperimentRecord) -> None:
             with contextlib.suppress(SwitchbackError, TimeoutError):  # The look has a concern about that.
                 async with asyncio.timeout(PATIENCE_S):
-                    runs.extend(await latest_seals(reader, history))
+                    runs.extend(await latest_seals(reader, record))
 
         look, _runs = await asyncio.gather(
-            survey.look(histories, histories, scope), asyncio.gather(*map(add_runs, histories))
+            survey.look(records, records, scope), asyncio.gather(*map(add_runs, records))
         )
-        wanted = wanted_clusters(seen.histories, now_us())
+        wanted = wanted_clusters(seen.records, now_us())
         view = await asyncio.to_thread(fleet_view, look.status, look.reports, runs, wanted)
-        known = seen.histories.values()
+        known = seen.records.values()
         view = replace(view, flips=named(view.flips, known), unconfirmed=named(view.unconfirmed, known))
         return await _page("fleet", fleet=view, behind_us=BEHIND_US)
 
@@ -142,10 +176,14 @@ def routes(
                 return await handler(request)
             except UnavailableError as error:
                 status = (await survey.look([], [], caller(request).scope)).status
-                response = await _page("unavailable", status=status, why=str(error))
+                response = await _page(
+                    "unavailable", status=status, why=str(error), may_stop=bool(caller_as(request, "halt"))
+                )
                 response.headers.update(headers_of(error))
                 return response
 
+        if is_open_to_halt_role(handler):
+            open_to_halt_role(handle)
         return web.get(f"/v1/pages/{path}", open_to_teams(handle) if is_open_to_teams(handler) else handle)
 
     return [
@@ -185,9 +223,9 @@ async def _page(name: str, /, **shown: object) -> web.Response:
     return response
 
 
-def _neighbours(history: History, cluster: str, block: int) -> list[tuple[int, str]]:
+def _neighbours(record: ExperimentRecord, cluster: str, block: int) -> list[tuple[int, str]]:
     return [
         (other, text)
         for other, text in ((block - 1, "Earlier block"), (block + 1, "Later block"))
-        if 0 <= other < history.blocks and cluster in history.version_at(other).experiment.weights
+        if 0 <= other < record.blocks and cluster in record.version_at(other).experiment.weights
     ]

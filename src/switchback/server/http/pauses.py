@@ -14,14 +14,14 @@ from switchback.schedule import changes, rules
 from switchback.schedule.durations import parse_duration_us
 from switchback.schedule.pause_costs import cost_of
 from switchback.schedule.pauses import MAX_IN_FORCE, Pause
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.credentials import Credential
 from switchback.server.catalog.scope import Scope, check_patterns
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import AskedHalt, Halts, KnownExperiment, answering_in_time
-from switchback.server.http.base import caller, open_to_teams, stops_treatment
+from switchback.server.http.base import caller, open_to_teams, resumes, stops_treatment
 from switchback.server.http.routes import post
 from switchback.wording.format import listed
 
@@ -114,20 +114,20 @@ def routes(
                 text, pause.id, sorted(found), await disk.save(), beyond_token(found, pause, by.scope)
             )
         seen, now_us = catalog.within(by.scope, shared=True), catalog.known_now().middle_us
-        histories = [seen.history(name)] if name and not body.clusters else list(map(seen.history, found))
-        if name and not histories:
-            raise InputError(f"{seen.history(name).name} is not running on {listed(body.clusters)}.")
-        if full := [one.name for one in histories if one.paused(now_us) and not found.get(one.name)]:
+        records = [seen.record_of(name)] if name and not body.clusters else list(map(seen.record_of, found))
+        if name and not records:
+            raise InputError(f"{seen.record_of(name).name} is not running on {listed(body.clusters)}.")
+        if full := [one.name for one in records if one.paused(now_us) and not found.get(one.name)]:
             raise InputError(
                 f"{listed(full)} has {MAX_IN_FORCE} pauses in force, the limit. Halt it instead."
             )
         costs = {
-            history.name: cost_of(history, own, own.ends_us or now_us + 1)
-            for history in histories
-            for own in history.paused(now_us)
+            record.name: cost_of(record, own, own.ends_us or now_us + 1)
+            for record in records
+            for own in record.paused(now_us)
             if own.id == pause.id
         }
-        summaries = [Summary.of(each, now_us) for each in histories]
+        summaries = [Summary.of(each, now_us) for each in records]
         return Paused(pause.id, summaries, costs, beyond_token(found, pause, by.scope))
 
     @stops_treatment
@@ -163,11 +163,12 @@ def routes(
         for stop in [key for key, one in halts.uncommitted.items() if one.pause and one.pause[0] == name]:
             if stop in halts.uncommitted:
                 await halts.commit(stop)
-        history = await catalog.resume(name, by.id, request)
-        lifted = [each for each in history.pauses if each.lifted_in == request]
-        summaries = [Summary.of(history, catalog.known_now().middle_us)] if lifted else []
-        return Resumed(summaries, list(_notes(history, lifted)))
+        record = await catalog.resume(name, by.id, request)
+        lifted = [each for each in record.pauses if each.lifted_in == request]
+        summaries = [Summary.of(record, catalog.known_now().middle_us)] if lifted else []
+        return Resumed(summaries, list(_notes(record, lifted)))
 
+    @resumes
     async def resume(request: web.Request, body: ResumeRequest) -> Resumed:
         """Lift its pauses, or the stop that a restore made. A halt and the harm watch's suspensions stay."""
         return await lift(request.match_info["name"], caller(request), body.request)
@@ -176,15 +177,15 @@ def routes(
     async def resume_all(request: web.Request, body: ResumeRequest) -> Resumed:
         """Resume every experiment that is paused. One that a restore stopped is resumed only by its name."""
         now_us, found = catalog.known_now().middle_us, Resumed([], [], [])
-        for name, history in list(catalog.within(caller(request).scope).histories.items()):
-            is_retry = any(each.lifted_in == body.request for each in history.pauses)
-            is_paused = history.paused(now_us) or catalog.unstored_pauses(name)
-            if history.can_resume and now_us < history.experiment.end_us:
+        for name, record in list(catalog.within(caller(request).scope).records.items()):
+            is_retry = any(each.lifted_in == body.request for each in record.pauses)
+            is_paused = record.paused(now_us) or catalog.unstored_pauses(name)
+            if record.can_resume and now_us < record.experiment.end_us:
                 found.refused.append(
                     f"A restore stopped {name}, and forgot any halt that followed the backup. "
                     f"If there was none, run `switchback resume {name}`."
                 )
-            elif is_retry or (is_paused and now_us < history.experiment.end_us):
+            elif is_retry or (is_paused and now_us < record.experiment.end_us):
                 try:
                     one = await lift(name, caller(request), body.request)
                 except InputError as error:
@@ -214,10 +215,10 @@ def _within(pause: Pause, scope: Scope, known: KnownExperiment) -> Pause | None:
     )
 
 
-def _notes(history: History, lifted: list[Pause]) -> Iterator[str]:
+def _notes(record: ExperimentRecord, lifted: list[Pause]) -> Iterator[str]:
     for one in lifted:
         if not one.is_restore:
-            if cost := cost_of(history, one, one.until_us or 0):
-                yield f"{history.name} was paused {one.who_and_why}. {cost}"
-        elif not history.webhook:
-            yield f"Backups hold no webhook. If {history.name} had one, `switchback edit FILE` puts it back."
+            if cost := cost_of(record, one, one.until_us or 0):
+                yield f"{record.name} was paused {one.who_and_why}. {cost}"
+        elif not record.webhook:
+            yield f"Backups hold no webhook. If {record.name} had one, `switchback edit FILE` puts it back."

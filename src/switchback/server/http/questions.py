@@ -10,7 +10,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from switchback.errors import UnavailableError
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 
 T = TypeVar("T")
 Kind = Literal["basis", "exclusions", "verdict"]
@@ -19,11 +19,11 @@ Kind = Literal["basis", "exclusions", "verdict"]
 class Question(msgspec.Struct, frozen=True, array_like=True):
     kind: Kind
     experiment: str
-    history: msgspec.Raw
+    record: msgspec.Raw
 
     @classmethod
-    def of(cls, kind: Kind, history: History) -> "Question":
-        return cls(kind, history.name, msgspec.Raw(history.encode()))
+    def of(cls, kind: Kind, record: ExperimentRecord) -> "Question":
+        return cls(kind, record.name, msgspec.Raw(record.encode()))
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True):
@@ -39,12 +39,12 @@ class Questions:
         self._unsent: list[tuple[Question, asyncio.Future[Answer]]] = []
         self._sending: set[asyncio.Task[None]] = set()
 
-    async def ask(self, kind: Kind, history: History, shape: type[T]) -> T:
+    async def ask(self, kind: Kind, record: ExperimentRecord, shape: type[T]) -> T:
         """Those that are asked in one turn of the event loop go together."""
         if not self._unsent:
             self._sending.add(task := asyncio.create_task(self._send()))
             task.add_done_callback(self._sending.discard)
-        self._unsent.append((Question.of(kind, history), waiting := asyncio.Future[Answer]()))
+        self._unsent.append((Question.of(kind, record), waiting := asyncio.Future[Answer]()))
         if (answer := await waiting).error is not None:
             raise UnavailableError(answer.error)
         return msgspec.json.decode(answer.found, type=shape)

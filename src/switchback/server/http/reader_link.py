@@ -25,14 +25,15 @@ from switchback.api.status import Concern
 from switchback.errors import UnavailableError
 from switchback.http_client import CATCHING_UP, authorization
 from switchback.http_client.pooled import HttpClient
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.replicated.https import ROOT
 from switchback.server.core import ServerCore
-from switchback.server.http.base import Failure, public
+from switchback.server.http.base import MAX_BODY_BYTES, Failure, public
 from switchback.server.http.questions import Question, Questions
 from switchback.server.placement.heartbeat import Member
 from switchback.server.results.briefs import Basis, Judged
 from switchback.server.results.outliving import outliving
+from switchback.service.bodies import read_body
 
 T = TypeVar("T")
 
@@ -81,22 +82,23 @@ class ReaderLink:
 
         async def for_peer(request: web.Request) -> web.Response:
             path = f"findings/{request.match_info['finding']}"
-            return web.Response(body=bytes(await self._ask(path, await request.read(), msgspec.Raw)))
+            return web.Response(body=await self._post(path, await request.read()))
 
         return [
             *(web.get(path, pass_through) for path in READER_PATHS),
-            web.post(ROOT + "/findings/{finding:verdict|works|seen}", for_peer),
+            web.post("/v1/pages/sign-in/{step:start|finish}", pass_through),
+            web.post(ROOT + "/findings/{finding:verdict|works|seen|excerpts}", for_peer),
         ]
 
-    async def basis(self, history: History) -> Basis:
-        return await self._questions.ask("basis", history, Basis)
+    async def basis(self, record: ExperimentRecord) -> Basis:
+        return await self._questions.ask("basis", record, Basis)
 
-    async def verdict(self, history: History) -> Judged:
-        question = msgspec.json.encode(Question.of("verdict", history))
-        return await self._where_dealt(history.name, partial(self._ask, "findings/verdict", question, Judged))
+    async def verdict(self, record: ExperimentRecord) -> Judged:
+        question = msgspec.json.encode(Question.of("verdict", record))
+        return await self._where_dealt(record.name, partial(self._ask, "findings/verdict", question, Judged))
 
-    async def exclusions(self, history: History) -> list[Concern]:
-        return await self._questions.ask("exclusions", history, list[Concern])
+    async def exclusions(self, record: ExperimentRecord) -> list[Concern]:
+        return await self._questions.ask("exclusions", record, list[Concern])
 
     async def description(self) -> dict[str, Any]:
         """Of its routes, in OpenAPI."""
@@ -142,15 +144,19 @@ class ReaderLink:
                     yield line
 
     async def _ask(self, path: str, body: bytes, shape: type[T], server: Member | None = None) -> T:
+        return msgspec.json.decode(await self._post(path, body, server), type=shape)
+
+    async def _post(self, path: str, body: bytes, server: Member | None = None) -> bytes:
         async with self._calling(server, "POST", f"{ROOT}/{path}", self._as_server, body) as response:
             answer = await response.read()
         if response.status != HTTPStatus.OK:
             raise UnavailableError(msgspec.json.decode(answer, type=Failure).error)
-        return msgspec.json.decode(answer, type=shape)
+        return answer
 
     async def _pass_through(self, request: web.Request, server: Member | None = None) -> web.StreamResponse:
         asked = {name: request.headers.get(name, "") for name in _ASKED_HEADERS} | {_FORWARDED: "1"}
-        async with self._calling(server, request.method, request.rel_url.raw_path_qs, asked) as answer:
+        body = await read_body(request, MAX_BODY_BYTES) if request.method == "POST" else None
+        async with self._calling(server, request.method, request.rel_url.raw_path_qs, asked, body) as answer:
             failed = answer.status >= HTTPStatus.INTERNAL_SERVER_ERROR
             failed |= answer.headers.get("Switchback-Page") == "unavailable"
             if server and failed and CATCHING_UP not in answer.headers:

@@ -8,8 +8,9 @@ from switchback.api.checks import CheckRequest, ClusterCheck, Exposure, Receipts
 from switchback.api.status import Status
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule.pauses import Pause
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.core import Core
+from switchback.server.halting.halt_status import stop_name
 from switchback.server.http.base import (
     caller,
     open_to_halt_role,
@@ -20,7 +21,6 @@ from switchback.server.http.base import (
 from switchback.server.http.routes import get, post
 from switchback.server.results.halted import exposures_of
 from switchback.server.results.owners import Owners, nodes_of
-from switchback.server.results.reach import stop_name
 from switchback.server.results.survey import Survey, recent
 from switchback.server.results.team_view import report_within
 from switchback.wire.vouch import MAX_QUESTION_BYTES, CacheFinding
@@ -41,8 +41,8 @@ def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
     async def status(request: web.Request) -> Status:
         """The servers, the experiments, and what needs attention."""
         scope = caller(request).scope
-        histories = recent(core.catalog.within(scope))
-        return (await survey.look(histories, histories, scope)).status
+        records = recent(core.catalog.within(scope))
+        return (await survey.look(records, records, scope)).status
 
     async def nodes(request: web.Request) -> list[Node]:
         """A cluster's roster."""
@@ -67,20 +67,20 @@ def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
     async def exposure(request: web.Request) -> list[Exposure]:
         """What may still be on a halted experiment's treatment."""
         scope, name = caller(request).scope, request.match_info["name"]
-        if core.catalog.within(scope, shared=True).history(name).halted_us is None:
+        if core.catalog.within(scope, shared=True).record_of(name).halted_us is None:
             await core.catalog.read()  # Another server may have just taken the halt.
-        history = core.catalog.within(scope, shared=True).history(name)
+        record = core.catalog.within(scope, shared=True).record_of(name)
         reports = [report_within(report, scope) for report in await owners.reports()]
-        return exposures_of(core.catalog.within(scope, shared=True), history, reports)
+        return exposures_of(core.catalog.within(scope, shared=True), record, reports)
 
-    def pause_of(history: History, id: str) -> Pause | None:
-        is_over = (now := core.catalog.now()) and history.state(now.low_us) == "finished"
-        if not id or is_over or history.halted_us is not None:
+    def pause_of(record: ExperimentRecord, id: str) -> Pause | None:
+        is_over = (now := core.catalog.now()) and record.state(now.low_us) == "finished"
+        if not id or is_over or record.halted_us is not None:
             return None
-        known = (*history.pauses, *core.catalog.unstored_pauses(history.name))
+        known = (*record.pauses, *core.catalog.unstored_pauses(record.name))
         if pause := next((each for each in known if each.id == id), None):
             return pause
-        raise UnavailableError(f"This server has not heard of that pause of {history.name}.")
+        raise UnavailableError(f"This server has not heard of that pause of {record.name}.")
 
     @stops_treatment
     async def receipts(request: web.Request, query: _Stops) -> Receipts:
@@ -89,21 +89,23 @@ def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
         if not core.catalog.revision:
             raise UnavailableError("This server has had no quorum since it started.")
         seen = core.catalog.within(scope, shared=True)
-        first = seen.history(query.experiment[0])
+        first = seen.record_of(query.experiment[0])
         explained = stop_name(first, pause_of(first, query.pause)) if query.explain else ""
         reports = [report_within(report, scope) for report in await owners.reports(explained=explained)]
         seen, found = core.catalog.within(scope, shared=True), {}
-        for history in map(seen.history, query.experiment):
-            pause = pause_of(history, query.pause)
+        for record in map(seen.record_of, query.experiment):
+            pause = pause_of(record, query.pause)
             if (
                 pause.until_us
                 if pause
-                else history.state(core.catalog.known_now().low_us) in ("waiting", "running")
+                else record.state(core.catalog.known_now().low_us) in ("waiting", "running")
             ):
-                found[history.name] = [Exposure("cluster", "", "", "It is running, or has been resumed.")]
+                found[record.name] = [Exposure("cluster", "", "", "It is running, or has been resumed.")]
             else:
-                found[history.name] = exposures_of(seen, history, reports, pause)
-        passed_over = [one for report in reports for reach in report.reaches for one in reach.passed_over]
+                found[record.name] = exposures_of(seen, record, reports, pause)
+        passed_over = [
+            one for report in reports for reach in report.halt_statuses for one in reach.passed_over
+        ]
         return Receipts(found, passed_over)
 
     return [

@@ -10,7 +10,7 @@ from switchback.segments.replicated.https import ROOT, HttpsTransport
 from switchback.segments.replicated.standing_calls import StandingCalls
 from switchback.segments.store import Peer
 from switchback.server.core import Core
-from switchback.server.fleet_time import Reading
+from switchback.server.fleet_time.keeper import Reading
 from switchback.server.http.base import caller
 from switchback.server.http.routes import get, post
 from switchback.service.standing_calls import answering

@@ -75,9 +75,9 @@ def routes(catalog: Catalog, meta: MetaStore, store: SegmentStore) -> list[web.R
         skipped = int(grid[:, 0].any(axis=0).argmax())
         start_us = (first + skipped) * step_us
         experiments_us = union(
-            (history.experiment.start_of(blocks.start), history.experiment.start_of(blocks.stop))
-            for history in catalog.histories.values()
-            for version, blocks in history.spans()
+            (record.experiment.start_of(blocks.start), record.experiment.start_of(blocks.stop))
+            for record in catalog.records.values()
+            for version, blocks in record.spans()
             if not version.experiment.weights.keys().isdisjoint(clusters)
         )
         return TotalsView(

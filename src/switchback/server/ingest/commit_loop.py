@@ -1,9 +1,12 @@
 """The write path. One cycle takes a step in every busy shard, stores the segments, moves the heads, answers.
 
 All of a server's shards share one write to the disks and one transaction, so the cost of a commit does not
-grow with the number of clusters. The transaction also checks that the catalog is the one that the steps
-were made from: an experiment created meanwhile must have its first block opened before any measurement
+grow with the number of clusters. The transaction also checks that the catalog has no block that the steps
+did not know of: an experiment created meanwhile must have its first block opened before any measurement
 that falls in it. And it checks that the segments are of the present period, which lets older packs expire.
+
+An owner that has work left over takes its next steps while the last commit, so that it does not stand idle
+for a slow metadata store. `taken_step` has the rules for that.
 
 A cycle that finds the disks full is dropped, and its shards are replayed. Until there is room again they take
 only frozen steps, which hold no measurements and so go to the kept packs, where room is left for them.
@@ -26,14 +29,16 @@ from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata import audit_trail
 from switchback.metadata.store import MAX_OPERATIONS, Outcome
 from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind
-from switchback.server.fleet_time import FleetTime
+from switchback.server.fleet_time.keeper import FleetTime
 from switchback.server.ingest import limits
 from switchback.server.ingest.budget import Budget
 from switchback.server.ingest.feeds import Feeds
+from switchback.server.ingest.lag import SLOW_CYCLE_US
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.owned_shards import OwnedShards
 from switchback.server.ingest.pace import EARLY_GAP_US
 from switchback.server.ingest.shard import Ready, Shard
+from switchback.server.ingest.taken_step import TakenStep
 from switchback.server.metrics import Meters
 from switchback.server.placement.health import HealthMonitor
 from switchback.server.ticks import until_tick_us
@@ -44,6 +49,8 @@ nothing, unless the owner was in good health throughout, and only waited for slo
 _TIMER_ERROR_US = 2_000
 _BUDGETS_WHILE_BEHIND = 2
 """A cycle ends in a wait for the disks and the metadata store, so a longer one gets more done each second."""
+_AFTER_NEW_PERIOD_US = 30 * SECOND_US
+"""No steps overlap for so long. A new period costs an overlap a replay, so short ones could stop a shard."""
 _RETRY_US = 100_000
 
 T = TypeVar("T")
@@ -58,24 +65,6 @@ class _Period(NamedTuple):
     @staticmethod
     def of(outcome: Outcome) -> "_Period":
         return _Period(policy_in(outcome).period, outcome.revision_of(RETENTION))
-
-
-class _Taken(NamedTuple):
-    """A step on its way to the log."""
-
-    owned: OwnedShard
-    shard: Shard
-    ready: Ready
-
-    @property
-    def held(self) -> bool:
-        """If not, the shard was given up meanwhile, and the step must be dropped."""
-        return self.owned.held is self.shard
-
-    def drop(self) -> None:
-        """The step will never be in the log, so the ledger that took it is of no use."""
-        if self.held:
-            self.owned.drop_ledger()
 
 
 class CommitLoop:
@@ -108,10 +97,19 @@ class CommitLoop:
         """While they are full, the disks still have room on the kept packs."""
         self._receipts: list[bytes] = []
         """For the seals that were committed since the last write. They go with the next."""
+        self._committing: list[asyncio.Task[None]] = []
+        """Those of the last cycle, each from its transaction to its answers."""
+        self._unanswered: dict[Shard, TakenStep] = {}
+        """Each shard's latest step, until it is answered."""
+        self._overlaps_from_us = 0
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as commits:
+            await self._run_cycles(commits)
+
+    async def _run_cycles(self, commits: asyncio.TaskGroup) -> None:
         last_us = self.tick_us = self._clock.monotonic_us()
-        worked_us, lapses = 0, -1
+        worked_us, lapses, was_slow = 0, -1, False
         while True:
             if self._full:
                 self._full = not await self._has_room("raw")
@@ -131,44 +129,67 @@ class CommitLoop:
                 for owned in shards:
                     if owned.held:
                         owned.held.resume()
+            self._owned.lag.note_cycle(began_us - last_us, was_behind=self._behind or was_slow)
             last_us, lapses = began_us, self._health.lapses
             if began_us >= self.tick_us - _TIMER_ERROR_US:
                 self.tick_us = began_us + until_tick_us(self._time.now())
             else:
                 shards = [owned for owned in shards if owned in asking]
             self._feeds.note_hung_doors()
-            await self._cycle(shards, worked_us)
+            await self._cycle(shards, worked_us, commits)
+            was_slow = self._clock.monotonic_us() - began_us > SLOW_CYCLE_US
             if self._owned.shards:
                 self._pace.begin_by(self.tick_us)
             await self._pace.wait()
 
-    async def _cycle(self, shards: list[OwnedShard], worked_us: int) -> None:
-        """While the owner is behind, its first steps are on their way to the disks as it takes the next."""
-        guard, steps, spent_bytes, sent_bytes = self._catalog.guard, list[_Taken](), 0, 0
-        budget_bytes = self._budget.bytes
-        async with asyncio.TaskGroup() as commits:
-            async for step in self._steps(shards, worked_us):
-                steps.append(step)
-                spent_bytes += step.ready.cost_bytes
-                if self._behind and spent_bytes - sent_bytes >= budget_bytes // 2:
-                    commits.create_task(self._commit(steps, guard))
-                    steps, sent_bytes = [], spent_bytes
-            await self._commit(steps, guard)
-        self._behind = spent_bytes >= budget_bytes
+    async def _cycle(self, shards: list[OwnedShard], worked_us: int, commits: asyncio.TaskGroup) -> None:
+        """While the owner is behind, its first steps are on their way to the disks as it takes the next.
 
-    async def _commit(self, steps: list[_Taken], guard: dict[str, int]) -> None:
-        if writes := [step for step in steps if step.ready.draft]:
+        With work left over, it returns once its steps are stored, and the next cycle begins as they commit.
+        """
+        steps, spent_bytes, sent_bytes = list[TakenStep](), 0, 0
+        budget_bytes, earlier, has_more = self._budget.bytes, self._committing, False
+        self._committing = []
+
+        async def send(steps: list[TakenStep]) -> None:
+            await _all_done(earlier)
             period, began_us = self._period, self._clock.monotonic_us()
-            heads = iter(await self._store(writes, period))
-            cost_bytes = sum(step.ready.cost_bytes for step in writes)
-            self._budget.note_stored(cost_bytes, self._clock.monotonic_us() - began_us)
-            moves, splits = [], any(step.ready.draft and step.ready.draft.new_shard for step in writes)
-            while chunk := dict(islice(heads, (MAX_OPERATIONS - 2) // (3 if splits else 1))):
-                moves.append(self._move_heads(chunk, guard, period))
-            await asyncio.gather(*moves)
-            self._pace.committed(large=cost_bytes > limits.BUDGET_BYTES // 4)
+            if writes := [step for step in steps if step.ready.draft and step.held]:
+                with self._meters.storing.time():
+                    await self._store(writes, period)
+                self._budget.note_stored(_cost_bytes(writes), self._clock.monotonic_us() - began_us)
+            self._committing.append(commits.create_task(self._commit(steps, writes, period, began_us)))
+
+        async with asyncio.TaskGroup() as sending:
+            with self._meters.stepping.time():
+                async for step in self._steps(shards, worked_us):
+                    steps.append(step)
+                    spent_bytes += step.ready.cost_bytes
+                    has_more |= step.ready.unfinished
+                    if self._behind and spent_bytes - sent_bytes >= budget_bytes // 2:
+                        sending.create_task(send(steps))
+                        steps, sent_bytes = [], spent_bytes
+            await send(steps)
+        self._behind = spent_bytes >= budget_bytes
+        if self._full or not (self._behind or has_more):  # A step taken now would only make others wait.
+            await _all_done(self._committing)
+
+    async def _commit(
+        self, steps: list[TakenStep], writes: list[TakenStep], period: _Period, began_us: int
+    ) -> None:
+        if writes:
+            stored, moves = (step for step in writes if step.move), []
+            splits = any(step.ready.draft and step.ready.draft.new_shard for step in writes)
+            while chunk := list(islice(stored, (MAX_OPERATIONS - 3) // (3 if splits else 1))):
+                moves.append(self._move_heads(chunk, period))
+            with self._meters.moving.time():
+                await asyncio.gather(*moves)
+            self._pace.committed(large=_cost_bytes(writes) > limits.BUDGET_BYTES // 4)
             self._meters.committed([s.ready for s in writes if s.held], self._clock.monotonic_us() - began_us)
         self._answer(steps)
+        for step in steps:
+            if self._unanswered.get(step.shard) is step:
+                del self._unanswered[step.shard]
         if self._receipts and not writes:
             receipts, self._receipts = self._receipts, []
             with suppress(UnavailableError):  # Nobody waits for them.
@@ -183,7 +204,7 @@ class CommitLoop:
             wait_us = max(0, ready.next_step_us - now.high_us + _TIMER_ERROR_US) + _TIMER_ERROR_US
             self.tick_us = min(self.tick_us, self._clock.monotonic_us() + wait_us)
 
-    async def _steps(self, shards: list[OwnedShard], worked_us: int) -> AsyncIterator[_Taken]:
+    async def _steps(self, shards: list[OwnedShard], worked_us: int) -> AsyncIterator[TakenStep]:
         """The least busy go first, and leave the rest of the budget to the others.
 
         Half of it is shared equally, so that a backlog starves no live cluster. Half goes by what is waiting,
@@ -200,6 +221,11 @@ class CommitLoop:
                 return
             if (shard := owned.held) is None:
                 continue
+            guard = self._catalog.plans_guard
+            may_overlap = self._clock.monotonic_us() >= self._overlaps_from_us
+            if (last := self._unanswered.get(shard)) and not (may_overlap and last.let_next_follow(guard)):
+                self._pace.ask(owned, at_once=True)  # This cycle ends only after that step.
+                continue
             share_bytes = min(max(1, int(budget_bytes * share)), self._budget.bytes)
             ready, shard.blind_us = None, self._feeds.blind_spots.length_us(shard.cluster)
             with owned.containing_faults():
@@ -212,11 +238,12 @@ class CommitLoop:
             if ready:
                 self._plan_next(owned, ready, self._time.now() or now)
             if ready and (ready.draft or ready.answers or ready.marks):
-                yield _Taken(owned, shard, ready)
+                self._unanswered[shard] = step = TakenStep(owned, shard, ready, guard)
+                yield step
                 budget_bytes -= ready.cost_bytes
                 await asyncio.sleep(0)
 
-    def _answer(self, steps: list[_Taken]) -> None:
+    def _answer(self, steps: list[TakenStep]) -> None:
         welcome = self._owned.welcome()
         for step in steps:
             if step.held:
@@ -229,7 +256,8 @@ class CommitLoop:
             return True
         return False
 
-    async def _store(self, steps: list[_Taken], period: _Period) -> list[tuple[_Taken, Move]]:
+    async def _store(self, steps: list[TakenStep], period: _Period) -> None:
+        """Give each step its move, unless the disks are full."""
         kind, drafts = steps[0].ready.kind, [step.ready.draft for step in steps if step.ready.draft]
         groups = [
             PackGroup(period.number, lane, self._owned.home_of(step.shard.cluster))
@@ -247,11 +275,9 @@ class CommitLoop:
             for step in steps:
                 if step.ready.has_records:
                     step.drop()
-            return []
-        return [
-            (step, step.shard.log.move(draft, *refs))
-            for step, draft, *refs in zip(steps, drafts, raw, kept[1:], strict=True)
-        ]
+            return
+        for step, draft, *refs in zip(steps, drafts, raw, kept[1:], strict=True):
+            step.move = step.shard.log.move(draft, *refs)
 
     async def _put(
         self, kind: SegmentKind, drafts: list[list[bytes]], groups: Sequence[PackGroup] = ()
@@ -275,19 +301,17 @@ class CommitLoop:
         refs = (next(stored[group]) for group in groups)
         return [list(islice(refs, len(draft))) for draft in drafts]
 
-    async def _move_heads(self, heads: dict[_Taken, Move], guard: dict[str, int], period: _Period) -> None:
+    async def _move_heads(self, steps: list[TakenStep], period: _Period) -> None:
         """Return once each head is committed or its shard is given up.
 
         A transaction that timed out may have happened, so a failed compare is settled by reading the heads.
         """
         while True:
-            if guard != self._catalog.guard:
-                guard = self._catalog.guard
-                for step in heads:
-                    if step.held and not step.shard.may_commit(step.ready):
-                        step.drop()
-            heads = {step: move for step, move in heads.items() if step.held}
-            if not heads:
+            guard = self._catalog.plans_guard
+            for step in steps:
+                if step.held and step.guard != guard and not step.shard.may_commit(step.ready):
+                    step.drop()
+            if not (heads := {step: step.move for step in steps if step.held and step.move}):
                 return
             values = {key: value for move in heads.values() for key, value in move.puts.items()}
             expect = {step.shard.log.key: step.shard.log.revision for step in heads}
@@ -301,28 +325,40 @@ class CommitLoop:
                     for step, move in heads.items():
                         self._committed(step, move, outcome.revision)
                     return
+                self._meters.retries.inc()
                 outcome, _ = await asyncio.gather(  # Between regions each takes 0.2 s, and joiners wait.
                     self._meta.transact(read=[*values, RETENTION]), self._catalog.refresh()
                 )
-                for step, move in list(heads.items()):
+                steps = []
+                for step, move in heads.items():
                     key = step.shard.log.key
                     if key in outcome.entries and outcome.entries[key].value == values[key]:
                         self._committed(step, move, outcome.revision_of(key))
-                        del heads[step]
                     elif outcome.revision_of(key) != step.shard.log.revision:
                         step.drop()
+                    else:
+                        steps.append(step)
                 stored_in = period.number
                 period = self._period = _Period.of(outcome)
-                if period.number != stored_in and any(step.ready.kind == "raw" for step in heads):
-                    # No earlier attempt can commit any more.
-                    heads = dict(await self._store(list(heads), period))
+                if period.number != stored_in and any(step.ready.kind == "raw" for step in steps):
+                    await self._store_again(steps, period)
             except UnavailableError as error:
                 log.warning("cannot commit: %s", error)
                 self._meters.metadata_failures.inc()
                 await asyncio.sleep(_RETRY_US / SECOND_US)
 
-    def _committed(self, step: _Taken, move: Move, revision: int) -> None:
-        step.shard.log.committed(move.head, revision, step.ready.at_us)
+    async def _store_again(self, steps: list[TakenStep], period: _Period) -> None:
+        """In a new period, since no earlier attempt can commit any more."""
+        self._overlaps_from_us = self._clock.monotonic_us() + _AFTER_NEW_PERIOD_US
+        for step in steps:
+            step.move = None
+            if step.is_built_on:
+                step.drop()
+        if steps := [step for step in steps if step.held]:
+            await self._store(steps, period)
+
+    def _committed(self, step: TakenStep, move: Move, revision: int) -> None:
+        step.committed(revision)
         if step.ready.draft and step.ready.draft.has_seals and move.head.reports:
             self._receipts.append(encode_receipt(move.head.reports))
 
@@ -337,3 +373,12 @@ class CommitLoop:
                 if isinstance(error, DiskFullError):
                     raise
                 await asyncio.sleep(_RETRY_US / SECOND_US)
+
+
+def _cost_bytes(steps: list[TakenStep]) -> int:
+    return sum(step.ready.cost_bytes for step in steps)
+
+
+async def _all_done(tasks: list[asyncio.Task[None]]) -> None:
+    for task in tasks:
+        await task

@@ -15,7 +15,7 @@ from collections.abc import Iterator, Sequence
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.merge import merge, whole
 from switchback.ledger.records import PartMerged
-from switchback.ledger.seal import Doubt, Seal
+from switchback.ledger.seal import Seal, UnconfirmedSpan
 from switchback.ledger.shards import FIRST
 from switchback.ledger.state import State
 from switchback.schedule.plan import BlockPlan
@@ -30,7 +30,7 @@ def ready_in(state: State, due: Sequence[BlockPlan]) -> dict[str, int]:
 
 def closable(
     ledger: Ledger, siblings: Siblings, due: Sequence[BlockPlan]
-) -> dict[BlockPlan, tuple[Doubt, ...]]:
+) -> dict[BlockPlan, tuple[UnconfirmedSpan, ...]]:
     """The blocks whose parts the shard may close now, in order, each with the cluster's doubts."""
     state = ledger.state
     if state.start != FIRST:

@@ -20,7 +20,7 @@ _PLACE = Batch.__struct_fields__.index("cache")
 
 
 def reads_series(hello: Hello, batch: Batch) -> bool:
-    if (report := batch.cache) is None or hello.courier:
+    if (report := batch.cache) is None or hello.is_forwarder:
         return False
     return bool(report.source or (report.node and report.node.reads_series))
 

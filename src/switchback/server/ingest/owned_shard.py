@@ -84,6 +84,7 @@ class Owner(Protocol):
 
     name: str
     server_token: str
+    gather_us: int
     catalog: Catalog
     meta: MetaStore
     segments: SegmentStore
@@ -240,7 +241,7 @@ class OwnedShard:
 
     def attach(self, line: Line) -> None:
         sender = line.sender
-        if not sender.hello.courier and (other := self.senders.by_stream.get(sender.hello.stream)):
+        if not sender.hello.is_forwarder and (other := self.senders.by_stream.get(sender.hello.stream)):
             if self._lines[other].called_us > line.called_us:
                 self._clones.displaced(sender, by=other)
                 line.reply(last=_CALLED_AGAIN)
@@ -248,7 +249,7 @@ class OwnedShard:
                 return
             self._clones.displaced(other, by=sender)
             self._lines[other].reply(last=_CALLED_AGAIN)
-        if not sender.hello.courier:
+        if not sender.hello.is_forwarder:
             self._clones.called(sender)
         line.host.detach(line)
         line.host, self._lines[sender] = self, line
@@ -395,9 +396,15 @@ class OwnedShard:
         grant = self.held.grant(sender, self._question, self._owner.redial_us) if self.held else None
         if grant is None:
             return None
-        owed = owed_controls(self.state, self._owner.catalog.histories, sender.hello.stream)
+        owed = owed_controls(self.state, self._owner.catalog.records, sender.hello.stream)
         name_is_shared = bool(self.senders.duplicates_of(sender))
-        grant = replace(grant, signing_key=self._signing_key, owed=owed, name_is_shared=name_is_shared)
+        grant = replace(
+            grant,
+            signing_key=self._signing_key,
+            owed=owed,
+            name_is_shared=name_is_shared,
+            gather_us=self._owner.gather_us,
+        )
         if self.state.callbacks.is_shared(sender.hello.stream):
             names = frozenset(one.name for one in grant.experiments)
         elif self.withheld:

@@ -11,8 +11,9 @@ from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.scope import WHOLE
-from switchback.server.fleet_time import FleetTime
+from switchback.server.fleet_time.keeper import FleetTime
 from switchback.server.ingest.feeds import Line
+from switchback.server.ingest.lag import Lag
 from switchback.server.ingest.owned_shard import OwnedShard, Stage
 from switchback.server.ingest.pace import Pace
 from switchback.server.placement import shares
@@ -20,6 +21,7 @@ from switchback.server.placement.assignment import MAX_SHARDS
 from switchback.server.placement.briefing import Report
 from switchback.server.placement.health import Health, HealthMonitor
 from switchback.server.placement.heartbeat import ShardLoad
+from switchback.server.placement.load import gather_us_for
 from switchback.server.placement.membership import Membership
 from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.messages import Close, Hello, Refuse, Renew, Send, Welcome
@@ -71,6 +73,8 @@ class OwnedShards:
         self.segments = segments
         self.clock = clock
         self.pace = Pace(clock)
+        self.lag = Lag()
+        self.gather_us = 0
         self.claims = asyncio.Semaphore(_CLAIMS_AT_ONCE)
         self.replays = asyncio.Semaphore(_REPLAYS_AT_ONCE)
         self.before_claim: list[Callable[[OwnedShard], Awaitable[None]]] = []
@@ -114,6 +118,7 @@ class OwnedShards:
     def report(self) -> Report:
         able = self._health.of_store() is Health.UP and self._time.now() is not None
         shards = {name: self._load(shard) for name, shard in self.shards.items() if self._is_listed(shard)}
+        self.gather_us = gather_us_for(shards.values())
         return Report(ready=able, member=replace(self._membership.identity, able=able), shards=shards)
 
     def obey(self) -> None:
@@ -191,4 +196,4 @@ class OwnedShards:
             self.clock.monotonic_us(), self.name, shard.epoch, streams, shard.measurements
         )
         sealed = held and now and not held.ledger.state.unsealed() and held.plans_due(now.high_us) == []
-        return replace(load, sealed=bool(sealed))
+        return replace(load, sealed=bool(sealed), lags=self.lag.has_lasted)

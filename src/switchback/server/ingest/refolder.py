@@ -17,7 +17,7 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.long_requests import lengthened
 from switchback.ledger.records import Deliver, Open, Withdraw
 from switchback.ledger.refold import Refold, doubt_edges_us, everything, slices_reached
-from switchback.ledger.seal import Doubt
+from switchback.ledger.seal import UnconfirmedSpan
 from switchback.log.chain import Head, read_since
 from switchback.log.expiry import whole_since_us
 from switchback.log.retention import RETENTION, policy_in
@@ -26,12 +26,12 @@ from switchback.segments.store import SegmentStore
 from switchback.server.ingest.errands import Errand, ErrandList, Stores, drop
 
 _BLOCKS_AT_ONCE = 64
-DoubtsOf = Callable[[BlockPlan], tuple[Doubt, ...]]
+DoubtsOf = Callable[[BlockPlan], tuple[UnconfirmedSpan, ...]]
 
 
 class _Question(NamedTuple):
     plan: BlockPlan
-    doubts: tuple[Doubt, ...]
+    doubts: tuple[UnconfirmedSpan, ...]
     confirmed: int
 
 

@@ -5,8 +5,9 @@
 2. It counts only if the node's latest grant is of this opening, and is later than the last rollback. A
    restore, an `init` and a rollback that is known already all leave nodes ahead of the logs. A node whose
    credential covers only some clusters must also show that Ack's signature, or it could end others' runs.
-3. Before that Hello is taken, every experiment is halted and the key `rollback` is written. So if this owner
-   fails, the next hears the same. From then on grants outrank those of the lost history.
+3. An owner that was paused may only be behind its successor, so it first reads that the log is still its own.
+   Then, before that Hello is taken, every experiment is halted and the key `rollback` is written. So if this
+   owner fails, the next hears the same. From then on grants outrank those of the lost history.
 4. Given that key, each shard names its unsealed blocks up to then as lost, and seals none of them. Those that
    were sealed before the witness came are named by `sealed_again`, from the date in its Ack's signature.
 5. A block that had all its reports needs no node to return. So a new owner does not seal one until some
@@ -21,9 +22,11 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
+from switchback.errors import UnavailableError
 from switchback.ledger import lost, sealing
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.shards import FIRST
+from switchback.log.chain import LogWriter, decode_head
 from switchback.server.catalog.catalog import ROLLED_BACK, Catalog
 from switchback.server.ingest.errands import Errand, ErrandList, Stores
 from switchback.wire.messages import Hello
@@ -36,7 +39,10 @@ log = logging.getLogger(__name__)
 
 
 class RollbackCheck:
-    def __init__(self, ledger: Ledger, catalog: Catalog, errands: ErrandList, server_token: str) -> None:
+    def __init__(
+        self, ledger: Ledger, own_log: LogWriter, catalog: Catalog, errands: ErrandList, server_token: str
+    ) -> None:
+        self._log = own_log
         self._key = blake3(server_token.encode(), derive_key_context="switchback ack").digest()
         self._ledger, self._catalog, self._errands = ledger, catalog, errands
         self._log_end_us = ledger.state.at_us
@@ -54,13 +60,13 @@ class RollbackCheck:
             if not (self._is_noting or hello.stream in self._witnesses):
                 self._note(hello)
             return not self._is_noting
-        if hello.stream in self._awaited and not hello.courier:
+        if hello.stream in self._awaited and not hello.is_forwarder:
             self._awaited.clear()
         return True
 
     def sign(self, hello: Hello, next_seq: int) -> bytes:
         said = msgspec.msgpack.encode((self._ledger.state.at_us, self._catalog.rollback.revisions_before))
-        return said + self._proof(hello, next_seq, self._catalog.restoration.opening, said)
+        return said + self._proof(hello, next_seq, self._catalog.restoration.install_epoch, said)
 
     def holds_seals(self, blind_us: float) -> bool:
         return self._is_noting or self._loses_blocks() or self._waits_for_a_node(blind_us)
@@ -69,8 +75,8 @@ class RollbackCheck:
     def _is_noting(self) -> bool:
         return self._noting is not None and self._noting.result is None
 
-    def _proof(self, hello: Hello, next_seq: int, opening: int, said: bytes) -> bytes:
-        ack = f"{hello.stream} {hello.role} {next_seq} {opening} {hello.cluster} "
+    def _proof(self, hello: Hello, next_seq: int, install_epoch: int, said: bytes) -> bytes:
+        ack = f"{hello.stream} {hello.role} {next_seq} {install_epoch} {hello.cluster} "
         return blake3(ack.encode() + said, key=self._key).digest(_PROOF_BYTES)
 
     def _signed_us(self, hello: Hello) -> int:
@@ -78,7 +84,9 @@ class RollbackCheck:
         answered = hello.answered
         assert answered
         said, proof = answered.signature[:-_PROOF_BYTES], answered.signature[-_PROOF_BYTES:]
-        if not secrets.compare_digest(proof, self._proof(hello, answered.next_seq, answered.opening, said)):
+        if not secrets.compare_digest(
+            proof, self._proof(hello, answered.next_seq, answered.install_epoch, said)
+        ):
             return 0
         at_us, revisions_before = _signed.decode(said)
         return at_us if revisions_before >= self._catalog.rollback.revisions_before else 0
@@ -87,7 +95,7 @@ class RollbackCheck:
         answered, catalog = hello.answered, self._catalog
         if answered is None or answered.next_seq <= next_seq:
             return False
-        is_ours = answered.opening == catalog.restoration.opening
+        is_ours = answered.install_epoch == catalog.restoration.install_epoch
         if not is_ours or answered.revision < catalog.rollback.revisions_before:
             return False
         # The key changes with the servers' token, so a signature is asked for only where it must be.
@@ -98,9 +106,12 @@ class RollbackCheck:
     def _note(self, hello: Hello) -> None:
         known, witness = self._catalog.rollback, f"{hello.node} of {hello.cluster}"
         answered_us = self._signed_us(hello)
-        log.error("%s, as %s shows, so every experiment ends", ROLLED_BACK, witness)
 
-        async def work(_: Stores) -> bool:
+        async def work(stores: Stores) -> bool:
+            head = (await stores.meta.transact(read=[self._log.key])).entries.get(self._log.key)
+            if head and decode_head(head.value).epoch > self._log.head.epoch:
+                raise UnavailableError("another owner has claimed its log")
+            log.error("%s, as %s shows, so every experiment ends", ROLLED_BACK, witness)
             await self._catalog.note_rollback(known, witness, answered_us)
             return True
 
@@ -109,14 +120,14 @@ class RollbackCheck:
 
     def _loses_blocks(self) -> bool:
         """Whether it still has some that the lost history may have sealed."""
-        rollback, histories, state = self._catalog.rollback, self._catalog.histories, self._ledger.state
+        rollback, records, state = self._catalog.rollback, self._catalog.records, self._ledger.state
         if not rollback.experiments:
             return False
         names = {
             plan.experiment
             for plan in state.unsealed()
             if plan.experiment in rollback.experiments and plan.start_us < rollback.at_us
-            if (history := histories.get(plan.experiment)) and plan.block < history.blocks
+            if (record := records.get(plan.experiment)) and plan.block < record.blocks
         }
         first_of = lost.first_unsealed if state.start == FIRST else lost.first_open
         for name in sorted(names):

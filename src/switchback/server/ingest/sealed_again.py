@@ -70,7 +70,7 @@ class SealedAgain:
                     ref = link.previous
             except UnavailableError as error:
                 unread = error
-        for name in sorted(first_blocks.keys() & rollback.experiments & self._catalog.histories.keys()):
+        for name in sorted(first_blocks.keys() & rollback.experiments & self._catalog.records.keys()):
             await self._catalog.lose_to_rollback(name, first_blocks[name], back_us)
         if unread:
             raise unread

@@ -12,7 +12,7 @@ from switchback.wire.vouch import CacheReport
 
 
 class Sender:
-    """One connection, as its shard sees it. A stream has one of its own, and may have couriers too."""
+    """One connection, as its shard sees it. A stream has one of its own, and may have forwarders too."""
 
     def __init__(self, hello: Hello, born_us: int) -> None:
         self.hello = hello
@@ -32,6 +32,8 @@ class Sender:
         self.receipts: CacheReport | None = None
         """From its last Renew that had any."""
         self.meter = Meter()
+        self.weight = 1.0
+        """Of its shares in a step. See `Senders.weigh`."""
         self.groups: tuple[Group, ...] = ()
         """Of its latest batch."""
         self.fell_silent = False
@@ -68,8 +70,8 @@ class Sender:
 class Senders:
     def __init__(self) -> None:
         self.by_stream: dict[str, Sender] = {}
-        """Couriers are not among them."""
-        self.couriers: dict[Sender, None] = {}
+        """Forwarders are not among them."""
+        self.forwarders: dict[Sender, None] = {}
         self._pending: dict[Sender, None] = {}
         """Those with messages, in the order of their turns."""
         self._parked: dict[Sender, None] = {}
@@ -90,6 +92,14 @@ class Senders:
     def waiting(self) -> list[Sender]:
         return [*self._pending, *self._parked]
 
+    def weigh(self) -> float:
+        """Give each waiting sender its rate over the mean of those known, at least 1. Return the sum."""
+        rates = {each: each.meter.measurements_per_s for each in self.waiting()}
+        mean = sum(rates.values()) / max(1, sum(map(bool, rates.values())))
+        for sender, rate in rates.items():
+            sender.weight = rate / mean if rate > mean else 1
+        return sum(each.weight for each in rates)
+
     def is_parked(self, sender: Sender) -> bool:
         return sender in self._parked
 
@@ -98,20 +108,20 @@ class Senders:
 
     def duplicates_of(self, sender: Sender) -> list[Sender]:
         """The other agents of its name, if it is an agent's own connection."""
-        if sender.hello.role != "agent" or sender.hello.courier:
+        if sender.hello.role != "agent" or sender.hello.is_forwarder:
             return []
         return [each for each in self.agents() if each is not sender and each.hello.node == sender.hello.node]
 
     def add(self, sender: Sender) -> None:
-        if sender.hello.courier:
-            self.couriers[sender] = None
+        if sender.hello.is_forwarder:
+            self.forwarders[sender] = None
         else:
             self.by_stream[sender.hello.stream] = sender
         self._pending[sender] = None
 
     def remove(self, sender: Sender) -> None:
-        if sender.hello.courier:
-            del self.couriers[sender]
+        if sender.hello.is_forwarder:
+            del self.forwarders[sender]
         else:
             del self.by_stream[sender.hello.stream]
         self._pending.pop(sender, None)

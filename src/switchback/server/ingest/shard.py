@@ -21,6 +21,7 @@ from switchback.ledger.seal import LATEST_FORMAT, Report, Seal
 from switchback.ledger.sources import away_from_us, uncounted_from_us
 from switchback.ledger.split import upper_half
 from switchback.ledger.targets import CacheTrouble
+from switchback.ledger.totals import HeldTotals, Minutes, add_minutes
 from switchback.log.chain import Draft, LogWriter
 from switchback.log.lanes import UNKNOWN_KEEPS_S, LateLanes, chapter_lane, step_lane
 from switchback.metadata.audit_trail import Act, marking
@@ -30,18 +31,22 @@ from switchback.segments.store import Lane, SegmentKind
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.restore_state import history_begins
 from switchback.server.feed_messages import AttachAgain
+from switchback.server.flow_control import fair_share_bytes
 from switchback.server.ingest import joint_sealing, limits, old_agents
 from switchback.server.ingest.archiver import Archiver
 from switchback.server.ingest.clones import Clones
 from switchback.server.ingest.errands import Errand, ErrandList
+from switchback.server.ingest.open_blocks import open_blocks
 from switchback.server.ingest.refolder import DoubtsOf, Refolder
 from switchback.server.ingest.rollback import RollbackCheck
 from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.siblings import Siblings
 from switchback.server.ingest.splitting import Splitting
 from switchback.server.ingest.step import Answer, StepBuilder
+from switchback.spans import union
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Grant, Refuse, Send
+from switchback.wire.queries import OpenBlocks
 from switchback.wire.vouch import CacheQuestion
 
 ROUND_STEPS = 10
@@ -105,7 +110,7 @@ class Shard:
         self._refolder = Refolder(self._errands)
         self._archiver = Archiver(self._errands)
         self._siblings = Siblings(log, self._errands)
-        self._rollback = RollbackCheck(ledger, catalog, self._errands, server_token)
+        self._rollback = RollbackCheck(ledger, self.log, catalog, self._errands, server_token)
         self._splitting = Splitting()
         self._ready_blocks: dict[str, int] = {}
         self._left_us = dict.fromkeys(ledger.state.roster.streams, ledger.state.worked_us)
@@ -116,6 +121,8 @@ class Shard:
         self._owner_worked_us = 0
         self._upkeep_worked_us = 0
         self._is_behind = False
+        self._reported: tuple[int, Minutes] = ledger.state.at_us + 1, {}
+        """The last step that passed totals on to the reports, which may not be committed yet, and those."""
 
     @property
     def _is_migrating(self) -> bool:
@@ -133,14 +140,19 @@ class Shard:
 
     def left(self, sender: Sender) -> None:
         state, stream = self.ledger.state, sender.hello.stream
-        if not sender.hello.courier and state.roster.active(stream):
+        if not sender.hello.is_forwarder and state.roster.active(stream):
             self._left_us[stream] = state.worked_us
             sender.unreported_us = state.roster.streams[stream].watermark_us, state.at_us
         self._archiver.forget(stream, sender)
 
     def grant(self, sender: Sender, question: CacheQuestion | None, redial_us: int) -> Grant | None:
         hello, grants, state = sender.hello, self._catalog.grants(self.cluster), self.ledger.state
-        if sender.welcomed and not hello.courier and grants is not None and state.roster.active(hello.stream):
+        if (
+            sender.welcomed
+            and not hello.is_forwarder
+            and grants is not None
+            and state.roster.active(hello.stream)
+        ):
             cache, rounding = state.targets.state_of(hello.node), self._catalog.rounding(self.cluster)
             if self.ledger.is_too_old.get(hello.stream):
                 grants = old_agents.without_series(grants)
@@ -154,11 +166,19 @@ class Shard:
                 uncounted_from_us(state, hello.node, hello.stream),
                 redial_us=redial_us,
                 away_from_us=away_from_us(state, hello.stream),
-                opening=self._catalog.restoration.opening,
+                install_epoch=self._catalog.restoration.install_epoch,
                 caller_keys=self._catalog.access.caller_keys(self.cluster)
                 if hello.role in ("app", "cache")
                 else (),
+                open_blocks=self._open_blocks(hello.stream),
             )
+        return None
+
+    def _open_blocks(self, stream_id: str) -> OpenBlocks | None:
+        state = self.ledger.state
+        stream = state.roster.streams[stream_id]
+        if stream.query and stream.query.owns and self.plans_due(state.at_us) == []:
+            return open_blocks(state, stream, self._catalog.records)
         return None
 
     def advice(self) -> str | None:
@@ -172,11 +192,20 @@ class Shard:
         agents = {each.hello.node for each in self._senders.agents()}
         return state.targets.troubles(self.cluster, agents, state.open_plans(), state.at_us)
 
+    def held_totals(self) -> HeldTotals:
+        state, minutes = self.ledger.state, Minutes()
+        for some in self._reported[1], state.totals:
+            add_minutes(minutes, some)
+        running = (
+            start_us for start_us, end_us in union(state.blocks_us()) if start_us <= state.at_us < end_us
+        )
+        return HeldTotals(minutes, self._reported[0], next(running, None))
+
     def lanes(self, draft: Draft) -> list[Lane]:
         """For each raw segment of the last step."""
-        histories, lane = self._catalog.histories.values(), self._lane
+        records, lane = self._catalog.records.values(), self._lane
         return [
-            chapter_lane(self.cluster, histories, lane.apart, self._unknown_keeps_s())
+            chapter_lane(self.cluster, records, lane.apart, self._unknown_keeps_s())
             if draft.in_chapter_lane(index)
             else lane
             for index in range(len(draft.raw))
@@ -186,11 +215,11 @@ class Shard:
         return UNKNOWN_KEEPS_S if self._catalog.lacks_experiment else ()
 
     def _keeps_late_rows(self, from_us: int) -> bool:
-        state, histories = self.ledger.state, self._catalog.histories
+        state, records = self.ledger.state, self._catalog.records
         late_for = (
-            histories[name]
+            records[name]
             for name, spans in state.sealed.spans.items()
-            if name in histories and any(from_us < span.end_us for span in spans)
+            if name in records and any(from_us < span.end_us for span in spans)
         )
         return self._late_lanes.admit(self._lane, late_for, from_us, state.worked_us)
 
@@ -224,7 +253,7 @@ class Shard:
             self.resume()
             return None
         also_s = [*self._unknown_keeps_s(), *self._late_lanes.keeps_s(state.worked_us)]
-        self._lane = step_lane(unsealed, self._catalog.histories, at_us, also_s)
+        self._lane = step_lane(unsealed, self._catalog.records, at_us, also_s)
         is_set_back = self.log.set_back(latest_us, state.sealed)
         wants_checkpoint = (
             is_set_back or self._is_migrating or self.log.wants_checkpoint or self.log.leaves_lane(self._lane)
@@ -254,10 +283,14 @@ class Shard:
             lease_us = max((each.lease_us for each in self._experiments()), default=0)
             for cut_off in self._clones.records(state, lease_us):
                 step.apply(cut_off)
-        share_bytes = budget_bytes // max(1, self._senders.pending)
-        cost_bytes = self._take_messages(step, budget_bytes)
+        turn_bytes = ROUND_STEPS * budget_bytes / max(1, self._senders.weigh())
+        waiting = ((each.queued_bytes, each.weight) for each in self._senders.waiting())
+        share_bytes = fair_share_bytes(waiting, budget_bytes)
+        cost_bytes = self._take_messages(step, budget_bytes, turn_bytes)
         self._hear_parked(step)
         step.add_totals()
+        if step.totals:
+            self._reported = at_us, step.totals
         self._splitting.note(step.values)
         (marked, acts), must_log = self._take_marks(step, marks), False
         if state.worked_us - self._upkeep_worked_us >= _UPKEEP_EVERY_US:
@@ -278,9 +311,9 @@ class Shard:
 
         A server's clock has stood still, and rows for those blocks would be neither counted nor late.
         """
-        state, histories = self.ledger.state, self._catalog.histories
+        state, records = self.ledger.state, self._catalog.records
         return any(
-            (history := histories.get(name)) and history.repeated_from_us is None
+            (record := records.get(name)) and record.repeated_from_us is None
             for name in rewind.would_forget(state, at_us)
         )
 
@@ -296,7 +329,7 @@ class Shard:
         upper = upper_half(ledger, at)
         step = self._new_step()
         step.apply(Split(state.start, at))
-        for sender in [*self._senders.by_stream.values(), *self._senders.couriers]:
+        for sender in [*self._senders.by_stream.values(), *self._senders.forwarders]:
             if not state.holds(sender.hello.stream, sender.hello.role):
                 step.send_away(sender, AttachAgain())
         return self._ready(step, None, unfinished=True, upper=upper)
@@ -366,7 +399,7 @@ class Shard:
             next_step_us=sealing.next_step_us(state, _TRANSIT_US) if kind == "raw" else None,
         )
 
-    def _take_messages(self, step: StepBuilder, budget_bytes: int) -> int:
+    def _take_messages(self, step: StepBuilder, budget_bytes: int, turn_bytes: float) -> int:
         """From each sender in the order of their coming. Batches taken together share one answer."""
         ledger, senders = self.ledger, self._senders
         senders.unpark()
@@ -383,9 +416,9 @@ class Shard:
                     return None
             return step.take(sender)
 
-        cost_bytes, turn_bytes = 0, 1 + ROUND_STEPS * budget_bytes // max(1, senders.pending)
+        cost_bytes = 0
         for sender in senders.turns():
-            until_bytes = min(cost_bytes + turn_bytes, budget_bytes)
+            until_bytes = min(cost_bytes + 1 + turn_bytes * sender.weight, budget_bytes)
             while sender.inbox and cost_bytes < until_bytes and (work_bytes := take(sender)):
                 cost_bytes += work_bytes
             if sender.inbox and cost_bytes < until_bytes:
@@ -399,7 +432,7 @@ class Shard:
     def _hear_parked(self, step: StepBuilder) -> None:
         """A stream is not silent while its batches are held back. The log says so, for later owners."""
         state = self.ledger.state
-        for hello in (each.hello for each in self._senders.parked if not each.hello.courier):
+        for hello in (each.hello for each in self._senders.parked if not each.hello.is_forwarder):
             entry = state.roster.streams.get(hello.stream)
             if (
                 entry
@@ -427,9 +460,9 @@ class Shard:
         at_us = self.ledger.state.at_us
         return (
             version.experiment
-            for history in self._catalog.histories.values()
-            if history.end_us > at_us or history.may_lag(at_us)
-            for version in history.versions
+            for record in self._catalog.records.values()
+            if record.end_us > at_us or record.may_lag(at_us)
+            for version in record.versions
             if self.cluster in version.experiment.weights
         )
 
@@ -437,9 +470,9 @@ class Shard:
         state = self.ledger.state
         self._clones.forget_ended(state)
         self._left_us = {key: us for key, us in self._left_us.items() if state.roster.active(key)}
-        couriered = {sender.hello.stream for sender in self._senders.couriers}
+        forwarded = {sender.hello.stream for sender in self._senders.forwarders}
         for stream in sealing.gone(state, self._experiments(), self._left_us, self.blind_us):
-            if not (stream in self._senders.by_stream or stream in couriered):
+            if not (stream in self._senders.by_stream or stream in forwarded):
                 step.apply(Mark(stream, gone=True, by=None))
 
     def _seal(self, step: StepBuilder) -> bool:
@@ -454,7 +487,7 @@ class Shard:
         queued = {sender.hello.stream for sender in waiting}
         if not state.is_split:
             return _fills_step(self._close(step, sealing.due(state, queued, born_us, inf, self.blind_us)))
-        for dropped in sealing.unscheduled(state, self._catalog.histories):
+        for dropped in sealing.unscheduled(state, self._catalog.records):
             step.apply(dropped)
         due, siblings = (
             list(sealing.due(state, queued, born_us, limits.PARTS_AHEAD, self.blind_us)),

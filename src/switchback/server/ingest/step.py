@@ -1,12 +1,27 @@
-"""Turning what nodes sent into one step of a shard's log, and the answers that are owed once it commits.
+"""How a batch becomes a seal: one step of a shard's log, and the answers that are owed once it commits.
 
-The ledger is changed here, before the commit, because the step must hold the seals that its batches
-complete. The answers leave the server only after it. If the commit fails, the ledger is thrown away.
+A door hands each message of a stream to its shard. `Shard.step` opens the blocks that have begun, and then
+gives those messages to a `StepBuilder`, in order:
+
+1. Check. A batch that is malformed, out of line or rounded too much is refused. One that the log has already
+   gets only its answer. Nothing after this asks whether a batch is new.
+2. Admit. A new batch waits for a later step if this one cannot store or answer it.
+3. Fold. It goes into the step as it came, and into the ledger. That moves its stream's watermark, and sums
+   its rows for the open blocks (`ledger.fold`, `ledger.untallied`). Rows of a sealed block are late.
+4. Seal. Once every stream has a watermark past a block's end, has ended or is missing (`ledger.sealing`), the
+   block takes its sums and closes. The step records the seal's digest, and the seal goes into the chain
+   of reports.
+5. Commit. The step is stored, and the shard's head moves to it (`commit_loop`). Only then is anyone answered.
+
+The ledger is changed before the commit, because the step must hold the seals that its batches complete. If
+the commit fails, the ledger is thrown away, and a replay of the log comes to the same seals.
 """
 
 from collections import Counter
 from collections.abc import Callable
+from functools import cached_property
 from itertools import chain
+from math import inf
 from operator import attrgetter
 
 import msgspec
@@ -18,7 +33,7 @@ from switchback.ledger.columns import runs_of, shift_of
 from switchback.ledger.dedupe import DedupeMark, answer_bytes
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.merge import SealPart
-from switchback.ledger.payload import unpack_payload
+from switchback.ledger.payload import read_batch, unpack_payload
 from switchback.ledger.records import (
     CloneHeard,
     Deliver,
@@ -35,16 +50,16 @@ from switchback.ledger.sources import check_owner
 from switchback.ledger.totals import Minutes, Outside, are_due
 from switchback.schedule.plan import BlockPlan
 from switchback.server.feed_messages import AttachAgain
+from switchback.server.fleet_time.checks import APART_US, HOLD_US
 from switchback.server.flow_control import window_bytes
 from switchback.server.ingest import limits, old_agents
 from switchback.server.ingest.archiver import NO_ANSWERS, Archiver, OldAnswers
 from switchback.server.ingest.senders import Sender
 from switchback.server.ingest.splitting import TRAFFIC_SPAN_US
-from switchback.server.time_checks import APART_US, HOLD_US
-from switchback.wire.batch import Batch, checksum_of, decode_batch
+from switchback.wire.batch import Batch, checksum_of
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Ack, Close, Closed, Hello, LateAnswer, Refuse, Send
-from switchback.wire.packing import is_allowed
+from switchback.wire.packing import is_allowed, without_rows
 from switchback.wire.rounding import Rounding
 
 _MESSAGE_COST_BYTES = 2048
@@ -65,6 +80,11 @@ class Answer(msgspec.Struct, frozen=True, gc=False):
     batches: int
     """How many of the sender's the Ack answers."""
     last: Closed | Refuse | AttachAgain | None
+
+
+class _New(msgspec.Struct, gc=False):
+    batch: Batch
+    planes: bytes
 
 
 class _PendingAnswer(msgspec.Struct, gc=False):
@@ -161,7 +181,7 @@ class StepBuilder:
     def greet_again(self, sender: Sender) -> None:
         """Take the next message only if it is a Hello that needs no record: its stream is on the roster."""
         hello, state = sender.inbox[0], self._ledger.state
-        if isinstance(hello, Hello) and not hello.courier and state.roster.active(hello.stream):
+        if isinstance(hello, Hello) and not hello.is_forwarder and state.roster.active(hello.stream):
             owed = _PendingAnswer(mark=state.progress[hello.stream], welcome=True)
             if self._answer_hello(sender, owed, hello):
                 self._owed[sender] = owed
@@ -189,7 +209,7 @@ class StepBuilder:
         for sender, owed in self._owed.items():
             ack = None
             if owed.from_seq is not None:
-                credit_bytes = window_bytes(owed.answered_bytes, share_bytes)
+                credit_bytes = window_bytes(owed.answered_bytes, share_bytes, sender.weight)
                 ack = self._ack(sender.hello.stream, owed, owed.from_seq, credit_bytes)
                 ack = replace(ack, signature=self.sign(sender.hello, ack.next_seq))
             answers.append((sender, Answer(owed.welcome, ack, owed.batches, owed.last)))
@@ -236,7 +256,7 @@ class StepBuilder:
         entry = self._ledger.state.roster.streams.get(hello.stream)
         if entry and hello.place in entry.cut_off_places:
             self.apply(CloneHeard(hello.stream, hello.place))
-        owed.welcome = hello.courier or owed.mark.closed or self._join(sender, owed)
+        owed.welcome = hello.is_forwarder or owed.mark.closed or self._join(sender, owed)
         if not owed.welcome:
             owed.from_seq = None
         return True
@@ -251,7 +271,7 @@ class StepBuilder:
 
     def _enrol(self, sender: Sender, owed: _PendingAnswer) -> bool:
         roster, hello = self._ledger.state.roster, sender.hello
-        listed = hello.stream in roster.streams if hello.courier else roster.active(hello.stream)
+        listed = hello.stream in roster.streams if hello.is_forwarder else roster.active(hello.stream)
         return listed or self._join(sender, owed)
 
     def _join(self, sender: Sender, owed: _PendingAnswer) -> bool:
@@ -262,42 +282,38 @@ class StepBuilder:
         recalled = None if hello.stream in state.progress or owed.mark == DedupeMark() else owed.mark
         born_us = min(sender.born_us, state.at_us)
         again = self._ledger.greeted.get(hello.stream, 0) >= _TRIES and state.roster.active(hello.stream)
-        must_vouch = hello.role == "cache" and not (hello.courier or owed.mark.next_seq)
+        must_vouch = hello.role == "cache" and not (hello.is_forwarder or owed.mark.next_seq)
         self.apply(
-            Join(hello.stream, hello.node, hello.role, born_us, hello.courier, recalled, again, must_vouch)
+            Join(
+                hello.stream, hello.node, hello.role, born_us, hello.is_forwarder, recalled, again, must_vouch
+            )
         )
         return True
 
     def _deliver(self, sender: Sender, send: Send, owed: _PendingAnswer) -> int | None:
-        """A batch that is stored already gets only its answer."""
-        checked = self._check(sender.hello, send, owed.mark)
-        if isinstance(checked, Refuse):
-            owed.last = checked
-            return len(send.batch)
-        batch, planes = checked
-        if not self._admit(sender, send, batch, owed):
-            return None
-        cost_bytes = len(send.batch) + len(planes)
-        if len(batch.groups) > _FREE_GROUPS:
-            cost_bytes += sum(1 + len(g.metrics) for g in batch.groups[_FREE_GROUPS:]) * _COLUMN_COST_BYTES
-        if batch.seq >= owed.mark.next_seq and self._enrol(sender, owed):
-            if old_agents.reads_series(sender.hello, batch) and batch.stream not in self._ledger.is_too_old:
-                is_too_old = self._ledger.is_too_old[batch.stream] = old_agents.is_too_old(send.batch)
-                sender.wants_grant |= is_too_old
-            self._meter(sender, send, batch)
-            cost_bytes += self._fold(sender, send, batch, planes, owed) * _NOTE_COST_BYTES
-        return cost_bytes
+        """Return the work that it was, or None if the batch must wait."""
+        match self._check(sender.hello, send, owed.mark):
+            case _New(batch, planes):
+                if not self._admit(sender, send, batch, owed):
+                    return None
+                notes = self._fold(sender, send, batch, planes, owed) if self._enrol(sender, owed) else 0
+                return _cost_bytes(send, batch) + len(planes) + notes * _NOTE_COST_BYTES
+            case Batch() as stored:
+                return _cost_bytes(send, stored) if self._owe_answer(sender, send, stored, owed) else None
+            case refusal:
+                owed.last = refusal
+                return len(send.batch)
 
-    def _check(self, hello: Hello, send: Send, mark: DedupeMark) -> tuple[Batch, bytes] | Refuse:
-        """The batch, with its planes if it is new. This changes nothing."""
+    def _check(self, hello: Hello, send: Send, mark: DedupeMark) -> _New | Batch | Refuse:
+        """A bare batch is one that the log has already. This changes nothing."""
         state, seq = self._ledger.state, mark.next_seq
         try:
-            batch = decode_batch(send.batch)
+            batch = read_batch(send.batch)
             seq = batch.seq
             if batch.stream != hello.stream:
                 raise FormatError("the batch is of another stream")
             if seq < mark.next_seq:
-                return batch, b""
+                return batch
             if hello.role == "source":
                 check_owner(state, hello.node, batch)
             planes = unpack_payload(batch)
@@ -307,19 +323,25 @@ class StepBuilder:
             return refusal
         if not is_allowed(batch, self._rounding, state.at_us):
             return Refuse("unavailable", f"batch {seq} is rounded more than an experiment now allows")
-        return batch, planes
+        return _New(batch, planes)
 
     def _admit(self, sender: Sender, send: Send, batch: Batch, owed: _PendingAnswer) -> bool:
-        """Whether this step takes the batch. If so, it owes the answer."""
-        late_until_us = self._ledger.state.sealed.until_us
-        if batch.seq >= owed.mark.next_seq and batch.groups:
-            from_us = min(map(_FIRST_US, batch.groups)) + shift_of(batch, send.shift_us)
-            if from_us < late_until_us and not self.keeps_late_rows(from_us):
-                return False
+        """Whether this step takes a new batch. If so, it owes the answer."""
+        from_us = _first_us(batch, send.shift_us)
+        if from_us < self._ledger.state.sealed.until_us and not self.keeps_late_rows(int(from_us)):
+            return False
+        return self._owe_answer(sender, send, batch, owed)
+
+    def _owe_answer(self, sender: Sender, send: Send, batch: Batch, owed: _PendingAnswer) -> bool:
         if not self._owe_answers(sender, owed, batch.seq):
             return False
         owed.answered_bytes += len(send.batch)
         return True
+
+    def _note_old_agent(self, sender: Sender, send: Send, batch: Batch) -> None:
+        if old_agents.reads_series(sender.hello, batch) and batch.stream not in self._ledger.is_too_old:
+            is_too_old = self._ledger.is_too_old[batch.stream] = old_agents.is_too_old(send.batch)
+            sender.wants_grant |= is_too_old
 
     def _meter(self, sender: Sender, send: Send, batch: Batch) -> None:
         """Call it before the ledger has the batch."""
@@ -334,9 +356,16 @@ class StepBuilder:
 
     def _fold(self, sender: Sender, send: Send, batch: Batch, planes: bytes, owed: _PendingAnswer) -> int:
         """Give the batch to the ledger and the log. Return for how many blocks it was late."""
+        self._note_old_agent(sender, send, batch)
+        self._meter(sender, send, batch)
         state, held_back_us = self._ledger.state, sender.held_back_us(self._ledger.state.worked_us)
         record = Deliver(
-            send.batch, send.shift_us, send.after_gap, sender.hello.courier, send.clock_in_doubt, held_back_us
+            send.batch,
+            send.shift_us,
+            send.after_gap,
+            sender.hello.is_forwarder,
+            send.clock_in_doubt,
+            held_back_us,
         )
         if sender.hello.place != state.roster.streams[batch.stream].place:
             record = replace(record, place=sender.hello.place)
@@ -345,8 +374,7 @@ class StepBuilder:
         if (most_us := send.watermark_at_most_us) is not None and most_us < (batch.watermark_us or 0):
             record = replace(record, watermark_at_most_us=most_us)
         if is_repeat(state, batch) or self._is_totalled(record, batch, planes, owed.mark):
-            copy_of = checksum_of(batch, send.batch)
-            batch, planes = replace(batch, format=2, groups=(), payload=b"", copy_of=copy_of), b""
+            batch, planes = without_rows(batch, checksum_of(batch, send.batch)), b""
             record = replace(record, batch=msgspec.msgpack.encode(batch))
         elif may_repeat(state, batch, shift_of(batch, send.shift_us)):
             record = replace(record, may_repeat=True)
@@ -360,19 +388,24 @@ class StepBuilder:
 
     def _is_totalled(self, record: Deliver, batch: Batch, planes: bytes, mark: DedupeMark) -> bool:
         """Add up its rows that are outside every block. Return whether the log can do without all of them."""
+        if _first_us(batch, record.shift_us) >= self._in_blocks_from_us:
+            return False
+        state, shift_us = self._ledger.state, shift_of(batch, record.shift_us)
+        self._outside = self._outside or Outside(state.blocks_us())
+        all_outside = self._outside.add(runs_of(batch, planes, shift_us, state.at_us))
+        # Rows also say how far a gap before them reaches, and whether a restore lost their blocks.
+        may_be_lost = state.restored_us is not None and any(group.stamps for group in batch.groups)
+        return all_outside and batch.seq == mark.next_seq and not (may_be_lost or self.keeps_every_row)
+
+    @cached_property
+    def _in_blocks_from_us(self) -> float:
+        """No row from this time on is outside every block, which is all that most batches need to know."""
         state = self._ledger.state
-        if (outside := self._outside) is None:
-            outside = self._outside = Outside(state.blocks_us(), state.at_us)
-        shift_us = shift_of(batch, record.shift_us)
-        for group in batch.groups:
-            if group.first_us + shift_us < outside.none_from_us:
-                all_outside = outside.add(runs_of(batch, planes, shift_us, state.at_us))
-                # Rows also say how far a gap before them reaches, and whether a restore lost their blocks.
-                may_be_lost = state.restored_us is not None and any(group.stamps for group in batch.groups)
-                return (
-                    all_outside and batch.seq == mark.next_seq and not (may_be_lost or self.keeps_every_row)
-                )
-        return False
+        from_us = inf
+        for plan in reversed(state.open_plans()):
+            if plan.start_us < from_us and min(from_us, state.at_us + 1) <= plan.end_us:
+                from_us = plan.start_us
+        return from_us if from_us <= state.at_us else inf
 
     def add_totals(self) -> None:
         """Call it once, after the step's last batch."""
@@ -384,13 +417,24 @@ class StepBuilder:
             self.apply(TotalsReported())
 
 
+def _first_us(batch: Batch, shift_us: int) -> float:
+    """Of its rows, in fleet time."""
+    return min(map(_FIRST_US, batch.groups)) + shift_of(batch, shift_us) if batch.groups else inf
+
+
+def _cost_bytes(send: Send, batch: Batch) -> int:
+    if len(batch.groups) <= _FREE_GROUPS:
+        return len(send.batch)
+    return len(send.batch) + sum(1 + len(g.metrics) for g in batch.groups[_FREE_GROUPS:]) * _COLUMN_COST_BYTES
+
+
 def _follows_another(seq: int, follows: int | None, mark: DedupeMark) -> bool:
     return seq == mark.next_seq and None not in (follows, mark.checksum) and follows != mark.checksum
 
 
 def _out_of_line(hello: Hello, send: Send, seq: int, mark: DedupeMark) -> Refuse | None:
-    """A courier may skip nothing, since the stream's own process may still have what the copy lacks."""
-    if seq > mark.next_seq and (hello.courier or not send.after_gap):
+    """A forwarder may skip nothing, since the stream's own process may still have what the copy lacks."""
+    if seq > mark.next_seq and (hello.is_forwarder or not send.after_gap):
         return Refuse("protocol", f"batch {seq} came before batch {mark.next_seq}")
     if _follows_another(seq, send.follows, mark):
         return Refuse("forked", f"batch {seq} follows another batch than the one that is stored")

@@ -1,4 +1,4 @@
-"""How fast a shard's nodes send, for the forecast of the disk.
+"""How fast a shard's nodes send, for their shares of a step and the forecast of the disk.
 
 A node's rate is its measurements over the time that its watermarks have covered on this connection. So it is
 known from the first batch, and a backlog that arrives all at once does not raise it.
@@ -35,6 +35,10 @@ class Meter:
         self.last_count = self.header_bytes = self.payload_bytes = 0
         """These and `groups` are of the last batch that had measurements."""
 
+    @property
+    def measurements_per_s(self) -> float:
+        return self.measurements * SECOND_US / max(SECOND_US, self.span_us)
+
     def add(self, batch: Batch, count: int, size_bytes: int, span_us: int) -> None:
         self.measurements += count
         self.batches += 1
@@ -51,7 +55,7 @@ def traffic_of(cluster: str, meters: Collection[Meter]) -> Traffic:
     sampled_per_s = 0.0
     for number, meter in enumerate(sending):
         span_s = max(1, meter.span_us / SECOND_US)
-        per_s = meter.measurements / span_s
+        per_s = meter.measurements_per_s
         repeats_per_s = per_s / meter.last_count
         batches_per_s += meter.batches / span_s
         traffic.measurements_per_s += per_s

@@ -1,4 +1,4 @@
-"""What an owner shows of a shard's present state. It has no metrics, and may run one commit ahead of the
+"""What an owner shows of a shard's present state. It has no metrics, and may run two commits ahead of the
 log."""
 
 from collections.abc import Container, Sequence
@@ -41,9 +41,10 @@ def view_of(
             watermark_us=stream.watermark_us,
             silent_us=state.worked_us - stream.heard_worked_us,
             marked=stream.marked,
+            lag_us=stream.lag_us(state.at_us),
         )
         for stream_id, stream in state.roster.streams.items()
-        if stream.ended_us is None
+        if stream.ended_us is None and (stream_id in connected or not stream.stands_by)
     ]
     waiting = [
         WaitingView(plan.experiment, plan.block, plan.end_us, who or [*awaited_back])

@@ -5,32 +5,40 @@ A move costs a replay, and delays the shard's seals. So a shard stays where it i
 - its owner is dead or unable, or a majority cannot call its server. It goes to its default server, which its
   name picks among those that are able, or to the idlest owner if that has no room.
 - its cluster has been given a home region, and its owner is in another.
-- it is away from its default server, which has room. That fills a server that is new, or has come back.
-- its owner has well over its share of the work. It goes to one with much less.
+- it is away from its default server, which is new or has come back, and has room. It must not be behind.
+- its owner has well over its share of all the work, and of its home's. It goes to one with much less.
 
 No move takes a shard out of its home region, since its log is only there. It waits for an owner there.
+A home that had none waits a moment for all its servers, as an install does after a restart.
 
-Work is counted in streams and measurements, and never in time taken, so being slow moves nothing. The last
-two kinds of move wait until the servers have been the same for a while, and keep away from the ends of
-blocks, unless an owner is far over its share. They move a few thousand nodes at a time.
+Work is counted in experiments, streams and measurements, and never in time taken, so a slow moment moves
+nothing. But it counts double on a server that has long been behind while most of its region keep up, as one
+is whose host keeps much of its time. If it still has much to do and stays behind, it counts fourfold. These
+steps last, so no load can make the shards go round.
+
+The last two kinds of move wait until the servers have been the same for a while, and keep away from the ends
+of blocks, unless an owner is far over its share. They move a few thousand nodes at a time.
 """
 
+import logging
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
+from itertools import chain
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.ledger.seal import LATEST_FORMAT
 from switchback.ledger.shards import cluster_of
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.placement.assignment import MAX_SHARDS, Assignment
 from switchback.server.placement.formats import left_behind
 from switchback.server.placement.health import HEARTBEAT_US
 from switchback.server.placement.heartbeat import Heartbeat, Member, ShardLoad
 from switchback.server.placement.homes import Homes
-from switchback.server.placement.load import FULL_US, HANDSHAKE_US, SHARD_US
+from switchback.server.placement.load import EXPERIMENT_US, FULL_US, HANDSHAKE_US, SHARD_US
 from switchback.timing import seal_delay_us
 
 STARTUP_WAIT_US = 3 * SECOND_US
@@ -43,26 +51,45 @@ PACKED_US = FULL_US // 3
 """An owner's share is never less. Each owner with any shard pays for a commit a second, so few should."""
 TOLERATED_US = FULL_US // 6
 """Over an owner's share."""
+SLOW_FOR_US = 600 * SECOND_US
+"""Since a server last lagged. It keeps up once it has less to do, which does not show that it is well."""
+_SLOWER_AFTER_US = 20 * SECOND_US
+_MOST_TIMES = 4
 STREAMS_AT_ONCE = 1000
 """To one process, in one round, beyond the first shard."""
 _MOST_IDLE = MAX_SHARDS * 3 // 4
 _UNKNOWN = ShardLoad(0, SHARD_US, 0)
 
+log = logging.getLogger(__name__)
 
-def is_sealing(histories: Iterable[History], fleet_us: int) -> bool:
+
+def is_sealing(records: Iterable[ExperimentRecord], fleet_us: int) -> bool:
     """Whether a move now would make a seal late, as the new owner waits for newborn nodes afresh.
 
     A short block has no other gap, so its first round is spared. The nodes are still reporting then.
     """
-    for history in histories:
-        start_us, block_us = history.experiment.start_us, history.experiment.block_us
+    for record in records:
+        start_us, block_us = record.experiment.start_us, record.experiment.block_us
         since_us, delay_us = (fleet_us - start_us) % block_us, seal_delay_us(block_us)
-        ending = start_us <= fleet_us < history.end_us and block_us - since_us < min(delay_us, block_us // 10)
-        ended = start_us + block_us <= fleet_us < history.end_us + block_us
+        ending = start_us <= fleet_us < record.end_us and block_us - since_us < min(delay_us, block_us // 10)
+        ended = start_us + block_us <= fleet_us < record.end_us + block_us
         spared_us = HEARTBEAT_US if block_us < 2 * delay_us else 0
         if ending or (ended and spared_us <= since_us < delay_us):
             return True
     return False
+
+
+def experiments_on(records: Iterable[ExperimentRecord], fleet_us: int) -> Counter[str]:
+    """By cluster, how many are running or waiting to."""
+    live = (record for record in records if fleet_us < record.end_us)
+    return Counter(chain.from_iterable(record.experiment.weights for record in live))
+
+
+class _Slow(NamedTuple):
+    times: int
+    """How many times its work counts."""
+    since_us: int
+    until_us: int
 
 
 class Assigner:
@@ -70,13 +97,17 @@ class Assigner:
         """`starting` if this server has not been able to take shards since it started."""
         self._name = name
         self._loads: dict[str, ShardLoad] = {}
+        self._slow: dict[str, _Slow] = {}
         self._steady_us = 0
-        self._sending_back, self._relieving = True, False
-        """The one begins with a change of servers, and the other with an owner's excess. Each goes on until
-        no move would help, so noise seldom begins it again."""
+        self._filling: set[str] | None = None
+        """The servers that have come, and may lack shards of theirs. A new assigner takes that to be all."""
+        self._relieving = False
+        """It begins with an owner's excess, and goes on until no move would help."""
         self._starting = starting
         self._started_us = math.inf
         """When this server first had fleet time."""
+        self._back: dict[str, tuple[int, int]] = {}
+        """For each home that waits for its other servers: how many have been able, and when the last came."""
 
     def next(
         self,
@@ -90,6 +121,7 @@ class Assigner:
         split: Collection[str] = (),
         in_bucket: bool = False,
         homes: Homes | None = None,
+        experiments: Mapping[str, int] | None = None,
     ) -> Assignment:
         """`needed` and `split` are the shards that must have an owner even if they have no nodes."""
         live = [heartbeat for name, heartbeat in heartbeats.items() if name not in down]
@@ -112,9 +144,11 @@ class Assigner:
             return replace(
                 new, members={n: replace(m, able=False) for n, m in members.items()}, owners=owners
             )
+        new = self._without_returning_homes(last, new, now_us)
         able, were_able = _able_servers(new), _able_servers(last)
         if able != were_able:
-            self._steady_us, self._sending_back = now_us + STEADY_AFTER_US, True
+            self._steady_us = now_us + STEADY_AFTER_US
+        self._filling = able if self._filling is None else able & self._filling | able - were_able
         if not able:
             return new
 
@@ -123,21 +157,27 @@ class Assigner:
         shards = _shards(last, listed, known, needed, split)
         self._weigh(shards, known)
         new = replace(new, overflows=not shards.issuperset(needed))
-        waiting = {shard: last.owners.get(shard, "") for shard in shards if not new.default_owner(shard)}
+        waiting = {
+            shard: owner.name if (owner := new.assigned_owner(shard)) else ""
+            for shard in shards
+            if not new.default_owner(shard)
+        }
         shards -= waiting.keys()
-        plan = _Plan(new, self._loads)
+        loads = self._with_experiments(experiments or {})
+        lagging = able & {each.name for each in live if any(load.lags for load in each.loads.values())}
+        plan = _Plan(new, loads, self._slow_servers(new, loads, lagging, now_us))
         for shard in shards:
             # On disks a taker needs another server to store with, and the owner that cannot store is none.
             owner = new.assigned_owner(shard)
             if owner and new.may_own(owner, shard) and (owner.able or (len(able) < 2 and not in_bucket)):
                 plan.give(shard, owner)
-        for shard in sorted(shards - plan.owners.keys(), key=lambda s: (-self._loads[s].work_us, s)):
+        for shard in sorted(shards - plan.owners.keys(), key=lambda s: (-loads[s].work_us, s)):
             plan.give(shard, plan.taker(shard))
         in_place = all(_is_claimed(listed.get(shard), owner) for shard, owner in plan.owners.items())
         calm = now_us >= self._steady_us and not sealing
-        if in_place and calm and self._sending_back:
-            plan.send_back()
-            self._sending_back = plan.has_moves
+        if in_place and calm and self._filling:
+            plan.send_back(self._filling, lagging)
+            self._filling &= able if plan.has_moves else lagging
         self._relieving |= plan.excess_us() > TOLERATED_US
         if in_place and self._relieving and not plan.has_moves and (calm or plan.excess_us() > FULL_US // 2):
             plan.relieve()
@@ -152,12 +192,24 @@ class Assigner:
     def _is_starting(self, new: Assignment, own: Heartbeat, now_us: int) -> bool:
         if own.at_us:
             self._started_us = min(self._started_us, now_us)
-        self._starting = self._starting and any(
-            now_us < self._started_us + (LIVE_STARTUP_WAIT_US if server.live else STARTUP_WAIT_US)
-            for server in new.servers.values()
-            if not server.able
-        )
+        self._starting = self._starting and _awaits_any(new.servers.values(), now_us - self._started_us)
         return self._starting
+
+    def _without_returning_homes(self, last: Assignment, new: Assignment, now_us: int) -> Assignment:
+        before, self._back = self._back, {}
+        for home in new.homes_in_force:
+            if new.has_able(home) and not last.has_able(home):
+                servers = [server for server in new.servers.values() if new.region_of(server) == home]
+                count, came_us = before.get(home, (0, 0))
+                if (able := sum(server.able for server in servers)) > count:
+                    count, came_us = able, now_us
+                if _awaits_any(servers, now_us - came_us):
+                    self._back[home] = count, came_us
+        members = {
+            name: replace(member, able=False) if new.region_of(member) in self._back else member
+            for name, member in new.members.items()
+        }
+        return replace(new, members=members)
 
     def _weigh(self, shards: set[str], listed: Mapping[str, ShardLoad]) -> None:
         """A shard that has just moved weighs what it did before, and a new one what its cluster did."""
@@ -167,17 +219,63 @@ class Assigner:
             load = listed.get(shard, known)
             self._loads[shard] = known if load.unsettled and known.work_us > load.work_us else load
 
+    def _slow_servers(
+        self, new: Assignment, loads: Mapping[str, ShardLoad], lagging: set[str], now_us: int
+    ) -> dict[str, int]:
+        """With how many times their work counts. They are fewer than half of their home, or else of all.
+
+        Just after a change of servers, a backlog says nothing of its owner.
+        """
+        able = _able_servers(new)
+        slow = {name: each for name, each in self._slow.items() if now_us < each.until_us and name in able}
+        suspects = lagging | slow.keys()
+        for name in sorted(lagging) if now_us >= self._steady_us else ():
+            region = new.region_of(new.servers[name])
+            is_home = region in new.homes_in_force
+            peers = {each for each in able if not is_home or new.region_of(new.servers[each]) == region}
+            if 2 * len(suspects & peers) < len(peers):
+                times, since_us, _ = slow.get(name, _Slow(1, now_us - _SLOWER_AFTER_US, 0))
+                its = (loads[s].work_us for s in loads if new.owners.get(s, "").partition("/")[0] == name)
+                may_grow = times == 1 or (times < _MOST_TIMES and sum(its) > PACKED_US)
+                if may_grow and now_us - since_us >= _SLOWER_AFTER_US:
+                    times, since_us = 2 * times, now_us
+                    log.warning("server %s has long been behind, so its work counts %d times", name, times)
+                slow[name] = _Slow(times, since_us, now_us + SLOW_FOR_US)
+        self._slow = slow
+        return {name: each.times for name, each in slow.items()}
+
+    def _with_experiments(self, experiments: Mapping[str, int]) -> dict[str, ShardLoad]:
+        return {
+            shard: replace(load, work_us=load.work_us + experiments.get(cluster_of(shard), 0) * EXPERIMENT_US)
+            for shard, load in self._loads.items()
+        }
+
 
 class _Plan:
-    def __init__(self, assignment: Assignment, loads: Mapping[str, ShardLoad]) -> None:
+    def __init__(
+        self, assignment: Assignment, loads: Mapping[str, ShardLoad], slow: Mapping[str, int]
+    ) -> None:
         self.owners: dict[str, Member] = {}
         self._assignment = assignment
         self._loads = loads
         self._able = [member for member in assignment.members.values() if member.able and member.worker_of]
         self._work_us: Counter[str] = Counter()
         self._arriving: Counter[str] = Counter()
-        mean_us = sum(load.work_us for load in loads.values()) // len(self._able)
-        self._share_us = max(PACKED_US, mean_us + FULL_US // 20)
+        self._slow = slow
+        speeds, work_us = defaultdict[str, float](float), Counter[str]()  # By home, and under "" of all.
+        for member in self._able:
+            for place in {"", assignment.region_of(member)}:
+                speeds[place] += 1 / self._times(member.server)
+        for shard, load in loads.items():
+            for place in {"", assignment.home_of(shard)}:
+                work_us[place] += load.work_us
+        self._share_us = {
+            member.name: max(
+                PACKED_US,
+                *(int(work_us[at] / speeds[at]) + FULL_US // 20 for at in ("", assignment.region_of(member))),
+            )
+            for member in self._able
+        }
 
     @property
     def has_moves(self) -> bool:
@@ -186,10 +284,10 @@ class _Plan:
     def give(self, shard: str, taker: Member) -> None:
         load = self._loads[shard]
         if giver := self.owners.get(shard):
-            self._work_us[giver.name] -= load.work_us
+            self._work_us[giver.name] -= load.work_us * self._times(giver.server)
             self._arriving[taker.name] += load.streams
         self.owners[shard] = taker
-        self._work_us[taker.name] += load.work_us
+        self._work_us[taker.name] += load.work_us * self._times(taker.server)
 
     def taker(self, shard: str) -> Member:
         default = self._assignment.default_owner(shard)
@@ -198,25 +296,29 @@ class _Plan:
 
     def excess_us(self) -> int:
         """How far the busiest owner is over its share."""
-        return max(self._work_us.values(), default=0) - self._share_us
+        return max(self._work_us[name] - share_us for name, share_us in self._share_us.items())
 
     def relieve(self) -> None:
         """An owner keeps its largest shard."""
         for giver in sorted(self._able, key=lambda member: -self._work_us[member.name]):
             shards = [shard for shard, owner in self.owners.items() if owner.name == giver.name]
             for shard in sorted(shards, key=lambda shard: (-self._loads[shard].work_us, shard))[1:]:
-                if self._work_us[giver.name] <= self._share_us:
+                if self._work_us[giver.name] <= self._share_us[giver.name]:
                     break
                 taker = self._with_room(shard, giver.server) or self._idlest(shard)
                 gap_us = self._work_us[giver.name] - self._work_us[taker.name]
-                if gap_us >= self._loads[shard].work_us * 3 // 2:
+                if gap_us >= self._loads[shard].work_us * self._times(taker.server) * 3 // 2:
                     self._move(shard, taker)
 
-    def send_back(self) -> None:
+    def send_back(self, servers: set[str], lagging: set[str]) -> None:
         for shard, owner in sorted(self.owners.items()):
-            default = self._assignment.default_owner(shard) or owner
-            if default.server != owner.server and (taker := self._with_room(shard, default.server)):
+            server = (self._assignment.default_owner(shard) or owner).server
+            is_due = server != owner.server and server in servers and server not in lagging
+            if is_due and (taker := self._with_room(shard, server)):
                 self._move(shard, taker)
+
+    def _times(self, server: str) -> int:
+        return self._slow.get(server, 1)
 
     def _move(self, shard: str, taker: Member) -> None:
         if self._arriving[taker.name] < STREAMS_AT_ONCE:
@@ -224,13 +326,19 @@ class _Plan:
 
     def _with_room(self, shard: str, server: str) -> Member | None:
         """The server's first owner that has room for the shard, or that has nothing."""
-        most_us = max(0, self._share_us - self._loads[shard].work_us)
-        roomy = (each for each in self._able if each.server == server and self._work_us[each.name] <= most_us)
+        work_us = self._loads[shard].work_us * self._times(server)
+        its = (each for each in self._able if each.server == server)
+        roomy = (m for m in its if self._work_us[m.name] <= max(0, self._share_us[m.name] - work_us))
         return next(roomy, None)
 
     def _idlest(self, shard: str) -> Member:
         allowed = (member for member in self._able if self._assignment.may_own(member, shard))
         return min(allowed, key=lambda member: self._work_us[member.name])
+
+
+def _awaits_any(servers: Iterable[Member], waited_us: float) -> bool:
+    unable = (server for server in servers if not server.able)
+    return any(waited_us < (LIVE_STARTUP_WAIT_US if server.live else STARTUP_WAIT_US) for server in unable)
 
 
 def _members(

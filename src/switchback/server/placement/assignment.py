@@ -7,11 +7,11 @@ It must fit in one transaction, so of very many clusters it leaves some to their
 
 from collections.abc import Iterable
 from functools import cached_property, lru_cache
-from typing import Literal
 
 import msgspec
 from blake3 import blake3
 
+from switchback import formats
 from switchback.ledger.shards import cluster_of, shard_for
 from switchback.segments.layout import possible_homes, region_of
 from switchback.segments.store import Peer
@@ -28,7 +28,7 @@ has named."""
 
 
 class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
-    format: Literal[1] = 1
+    format: formats.Assignment = 1
     assigner: str = ""
     time_keeper: str = ""
     members: dict[str, Member] = {}
@@ -78,6 +78,10 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def may_own(self, member: Member, shard: str) -> bool:
         return not (home := self.home_of(shard)) or home == self.region_of(member)
 
+    @property
+    def clusters(self) -> Iterable[str]:
+        return self._by_cluster.keys()
+
     def shards_of(self, cluster: str) -> list[str]:
         return self._by_cluster.get(cluster) or [cluster]
 
@@ -102,6 +106,9 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         """The first owner of the server that the shard's name picks, among those that may and can own it."""
         able = self._first_able.get(self.home_of(shard))
         return able[_highest(shard, tuple(able))] if able else None
+
+    def has_able(self, region: str) -> bool:
+        return region in self._first_able
 
     def reader_of(self, experiment: str) -> Member | None:
         """The server that keeps the experiment's panel. With None, each server analyzes for itself."""

@@ -6,7 +6,7 @@ news that cannot wait. The worker answers each briefing with a report.
 
 import msgspec
 
-from switchback.clock import Fix
+from switchback.clock import TimeBounds
 from switchback.server.catalog.catalog import CatalogRead
 from switchback.server.catalog.credentials import Credential, Denial
 from switchback.server.halting.halts import AskedHalt
@@ -35,7 +35,7 @@ class Briefing(msgspec.Struct, frozen=True):
     """All of a server's processes read the same monotonic clock."""
 
     contact: Contact
-    time: Fix | None
+    time: TimeBounds | None
     catalog: CatalogRead | None
     """None unless this follows a heartbeat that got through."""
     halts: dict[str, AskedHalt]

@@ -5,6 +5,10 @@ call that each other server makes for its time. And its own writes of segments d
 evidence: moving a busy server's shards would only give the same work, and a replay, to others that are as
 busy. While the metadata store is slow, every heartbeat is given longer.
 
+So a server measures how far behind its own process runs, gives its heartbeat that much slack, and says so in
+each answer. The others give it as long as it gives itself while it answers, and a part of that once it is
+silent. One that was not behind gets none, and nor does one whose process has ended.
+
 A heartbeat that stands still proves nothing while etcd chooses a leader, since none can move then. So it
 counts only if the server does not answer calls either, or for as long as our own heartbeats got through.
 Heartbeats are dated, so the first look after an election can already find a silent server dead. If its
@@ -39,6 +43,14 @@ _PROMPT_US = HEARTBEAT_US // 25
 """Only a worker that has owed an answer for longer is looked up in the kernel."""
 HUNG_AFTER_US = 15 * SECOND_US
 """A worker that has not answered its server for this long is killed."""
+LAG_EVERY_US = HEARTBEAT_US // 4
+_USUAL_LAG_US = HEARTBEAT_US // 20
+_TURNS_OF_A_HEARTBEAT = 20
+"""Of the event loop. Each waits behind the server's other work."""
+_MOST_SLACK_US = 12 * SECOND_US
+_MOST_STRETCH = 4
+_SILENT_PART = 4
+"""An answer takes far fewer turns than a heartbeat. So a lost machine is found at most 3 s later."""
 
 
 class Health(IntEnum):
@@ -66,19 +78,33 @@ class Contact(msgspec.Struct):
     """Those whose last answer was that this one has been found dead."""
     apart: set[str] = set()
     """Those that do not answer this server, though their heartbeats say that they work."""
+    slow: set[str] = set()
+    """Those whose last answer was late, or asked for slack."""
     answered_us: int | None = None
     """When any last answered."""
     slow_us: int = 0
     """How long heartbeats take, if the metadata store is slow."""
+    behind_us: int = 0
+    """How much longer they may take because the server is short of CPU."""
     bucket_works: bool | None = None
     """By the server's last probes of its S3 store. None if it has none."""
     cut_off: bool = False
     """As the server itself last judged it, for a door that is too busy to tell."""
 
     @property
-    def slack_us(self) -> int:
-        """How much later than usual a heartbeat may then be."""
+    def store_slack_us(self) -> int:
+        """How much later than usual any server's heartbeat may be."""
         return _slack_us(self.slow_us)
+
+    @property
+    def slack_us(self) -> int:
+        """The same for this server's."""
+        return max(self.store_slack_us, self.behind_us)
+
+    @property
+    def stretch(self) -> float:
+        """How many times as long its processes should wait for the metadata store."""
+        return min(1 + self.behind_us / HEARTBEAT_US, _MOST_STRETCH)
 
 
 def _slack_us(slow_us: int) -> int:
@@ -99,7 +125,7 @@ class HealthMonitor:
     def __init__(self, clock: Clock, copies_needed: int) -> None:
         self.contact = Contact()
         self.changed = asyncio.Event()
-        """Set when a server starts or stops answering."""
+        """Set when a server starts or stops answering, or this one falls behind."""
         self._clock = clock
         self._peers_needed = copies_needed - 1
         self._sightings: dict[str, _Sighting] = {}
@@ -112,6 +138,11 @@ class HealthMonitor:
         self._slow_heartbeats = SlowCalls()
         self._slacks = deque[tuple[int, int]]()
         """Of the last heartbeats, each with its time."""
+        self._lags = deque([0, 0], _SLACK_LASTS_US // LAG_EVERY_US)
+        self._told: dict[str, tuple[int, int]] = {}
+        """By server: when it last answered, and the slack that it asked for."""
+        self._late_answers_us: dict[str, int] = {}
+        """By server: that, or the slack that its last answer's own delay calls for."""
         self._failed_probes = 0
         self.lapses = 0
         """For a worker: it grows while the process is paused, cut off or unable to store."""
@@ -146,17 +177,23 @@ class HealthMonitor:
         now_us = self._clock.monotonic_us()
         if self.contact.bucket_works is False and now_us - self._stored_us >= DOWN_AFTER_US:
             return Health.UNABLE
-        has_peers = self._reaches_peers() or now_us - self._stored_us < DOWN_AFTER_US
-        return Health.UP if has_peers and now_us - self._failing_since_us < DOWN_AFTER_US else Health.UNABLE
+        limit_us = DOWN_AFTER_US + self.contact.behind_us
+        has_peers = self._reaches_peers() or now_us - self._stored_us < limit_us
+        return Health.UP if has_peers and now_us - self._failing_since_us < limit_us else Health.UNABLE
 
     def of_server(self, name: str) -> Health:
         """As of our last look. One whose heartbeat we do not read is UP, unless we cannot look at all."""
         seen = self._sightings.get(name)
         silent = name in self.unanswering()
         if seen:
-            watched_us = (self.contact.heartbeat_us or 0) - max(seen.first_us, self._in_touch_since_us)
-            slack_us = self.contact.slack_us if silent else max((us for _, us in self._slacks), default=0)
-            still_us = max(watched_us, seen.age_us if silent else 0) - slack_us
+            looked_us, (heard_us, asked_us) = self.contact.heartbeat_us or 0, self._told.get(name, (0, 0))
+            watched_us = looked_us - max(seen.first_us, self._in_touch_since_us)
+            still_us = max(watched_us, seen.age_us if silent else 0)
+            quiet_us = min(still_us, looked_us - heard_us) if silent else 0
+            common_us = (
+                self.contact.store_slack_us if silent else max((us for _, us in self._slacks), default=0)
+            )
+            still_us = min(still_us - common_us, max(still_us - asked_us, quiet_us - self.patience_us(name)))
             has_ended = name in self._refusing and self._reaches_peers()
             if seen.heartbeat.stopped or still_us >= (OVERDUE_US if has_ended else DOWN_AFTER_US):
                 return Health.DOWN
@@ -172,6 +209,10 @@ class HealthMonitor:
         if owed_us < _PROMPT_US or not is_paused():
             return Health.UP
         return Health.DOUBTED if owed_us < OVERDUE_US else Health.DOWN
+
+    def patience_us(self, name: str) -> int:
+        """How much longer than usual that server may be silent, by what it last said."""
+        return self._told.get(name, (0, 0))[1] // _SILENT_PART
 
     def silent_us(self) -> float:
         sent_us = self.contact.heartbeat_us
@@ -192,12 +233,21 @@ class HealthMonitor:
         self.lapses += self.own() is not Health.UP
         self.contact = contact
 
+    def lagged(self, lag_us: int) -> None:
+        """A timer was this late, of those set for `LAG_EVERY_US`. One alone may have met a pause."""
+        self._lags.append(lag_us)
+        before_us, over_us = self.contact.behind_us, max(0, sorted(self._lags)[-2] - _USUAL_LAG_US)
+        self.contact.behind_us = min(_TURNS_OF_A_HEARTBEAT * over_us, _MOST_SLACK_US)
+        if self.contact.behind_us > before_us + HEARTBEAT_US // 2:
+            self.changed.set()
+
     def heartbeat_failed(self) -> None:
         self._in_touch_since_us, self.contact.heartbeat_failed = math.inf, True
 
     def heartbeat_written(self, sent_us: int) -> None:
         now_us = self._clock.monotonic_us()
-        if self._late_us() >= DOWN_AFTER_US or self._in_touch_since_us == math.inf:
+        was_away = self.silent_us() - self.contact.store_slack_us >= DOWN_AFTER_US
+        if was_away or self._in_touch_since_us == math.inf:
             self._in_touch_since_us = now_us
         if now_us - sent_us > _SLOW_HEARTBEAT_US:
             self._slow_heartbeats.note(sent_us / SECOND_US, now_us / SECOND_US)
@@ -205,7 +255,7 @@ class HealthMonitor:
             self._slow_heartbeats = SlowCalls()
         self.contact.slow_us = int(self._slow_heartbeats.usual_s(now_us / SECOND_US) * SECOND_US)
         self.contact.heartbeat_us, self.contact.heartbeat_failed = sent_us, False
-        self._slacks.append((now_us, self.contact.slack_us))
+        self._slacks.append((now_us, self.contact.store_slack_us))
         while self._slacks[0][0] < now_us - _SLACK_LASTS_US:
             self._slacks.popleft()
 
@@ -220,23 +270,36 @@ class HealthMonitor:
             self._sightings[name] = seen
         self._find_apart()
 
-    def called(self, name: str, *, answered: bool, alone: bool = False, gave_up: bool = False) -> None:
+    def called(
+        self,
+        name: str,
+        *,
+        answered: bool,
+        alone: bool = False,
+        gave_up: bool = False,
+        slack_us: int = 0,
+        took_us: int = 0,
+    ) -> None:
         before, contact = (self.unanswering(), self._reaches_peers()), self.contact
         contact.misses[name] = 0 if answered else contact.misses.get(name, _MISSES_OF_THE_LOST) + 1
         if answered:
             contact.answered_us = self._clock.monotonic_us()
+            self._told[name] = contact.answered_us, min(slack_us, _MOST_SLACK_US)
+            slack_us = self._late_answers_us[name] = min(max(slack_us, _slack_us(took_us)), _MOST_SLACK_US)
             self._missed_us.pop(name, None)
             self._refusing.discard(name)
         else:
             self._missed_us.setdefault(name, self._clock.monotonic_us())
         self._find_apart()
         contact.alone = contact.alone | {name} if alone else contact.alone - {name}
+        contact.slow = contact.slow | {name} if slack_us else contact.slow - {name}
         contact.given_up_by = contact.given_up_by | {name} if gave_up else contact.given_up_by - {name}
         if before != (self.unanswering(), self._reaches_peers()):
             self.changed.set()
 
     def refused_by(self, name: str) -> None:
         self._refusing.add(name)
+        self._told.pop(name, None)
 
     def forget_all_but(self, servers: set[str]) -> None:
         self.contact.misses = {name: count for name, count in self.contact.misses.items() if name in servers}
@@ -264,7 +327,7 @@ class HealthMonitor:
             if (seen := self._sightings.get(name))
             and seen.heartbeat.able
             and seen.heartbeat.at_us
-            and looked_us - seen.age_us > missed_us + DOWN_AFTER_US
+            and looked_us - seen.age_us > missed_us + DOWN_AFTER_US + self._late_answers_us.get(name, 0)
         }
 
     def _reaches_peers(self) -> bool:

@@ -1,9 +1,8 @@
 """What a server writes about itself, and about its owners, once a second."""
 
-from typing import Literal
-
 import msgspec
 
+from switchback import formats
 from switchback.wire.frames import decode
 
 SERVERS = "servers/"
@@ -45,6 +44,8 @@ class ShardLoad(msgspec.Struct, frozen=True, array_like=True):
     """No node has needed it for a long time."""
     sealed: bool = False
     """So is every block that has begun."""
+    lags: bool = False
+    """Its owner has long had more to take than it could."""
 
 
 class Bookmark(msgspec.Struct, frozen=True, array_like=True):
@@ -60,7 +61,7 @@ class Bookmark(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True):
-    format: Literal[1] = 1
+    format: formats.Heartbeat = 1
     name: str
     api_url: str
     ingest_address: str

@@ -11,7 +11,7 @@ servers that race, one wins, and a former assigner that wakes from a pause write
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from itertools import islice
 
 import msgspec
@@ -25,11 +25,11 @@ from switchback.metadata.store import REMOVED, Outcome, WatchedStore
 from switchback.periods import until_next_s
 from switchback.server.catalog.catalog import Catalog, CatalogRead
 from switchback.server.catalog.restore_state import CATALOG
-from switchback.server.fleet_time import SET_BACK, TIME_KEYS, FleetTime
-from switchback.server.placement.assigner import Assigner, is_sealing
+from switchback.server.fleet_time.keeper import SET_BACK, TIME_KEYS, FleetTime
+from switchback.server.placement.assigner import Assigner, experiments_on, is_sealing
 from switchback.server.placement.assignment import ASSIGNMENT, MAX_SHARDS, Assignment, decode_assignment
 from switchback.server.placement.formats import FormatGate
-from switchback.server.placement.health import HEARTBEAT_US, Health, HealthMonitor
+from switchback.server.placement.health import HEARTBEAT_US, LAG_EVERY_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import SERVERS, Heartbeat, decode_heartbeat
 from switchback.server.placement.homes import HOMES, homes_in
 from switchback.server.placement.membership import Membership
@@ -87,6 +87,7 @@ class HeartbeatLoop:
                 tasks.create_task(self._watch(key))
             for event in self._health.changed, self._workers.changed:
                 tasks.create_task(self._pass_on(event, brief))
+            tasks.create_task(self._measure_lag())
             while True:
                 began_us = self._clock.monotonic_us()
                 self._news.clear()
@@ -109,6 +110,12 @@ class HeartbeatLoop:
 
     def _left_s(self, began_us: int, length_us: int) -> float:
         return max(0, began_us + length_us - self._clock.monotonic_us()) / SECOND_US
+
+    async def _measure_lag(self) -> None:
+        while True:
+            due_us = self._clock.monotonic_us() + LAG_EVERY_US
+            await asyncio.sleep(LAG_EVERY_US / SECOND_US)
+            self._health.lagged(self._clock.monotonic_us() - due_us)
 
     async def _watch(self, key: str) -> None:
         while True:
@@ -277,7 +284,7 @@ class HeartbeatLoop:
         splits = [key.removeprefix(SPLITS) for key in outcome.entries if key.startswith(SPLITS)]
         splits = splits if self._catalog.restoration.done else []  # The restore still writes their heads.
         now = self._time.now()
-        sealing = now is not None and is_sealing(self._catalog.histories.values(), now.middle_us)
+        sealing = now is not None and is_sealing(self._catalog.records.values(), now.middle_us)
         new = self._assigner.next(
             last,
             heartbeats,
@@ -288,12 +295,23 @@ class HeartbeatLoop:
             split={*splits, *map(cluster_of, splits)},
             in_bucket=self._health.contact.bucket_works is not None,
             homes=homes_in(outcome),
+            experiments=now and experiments_on(self._catalog.records.values(), now.middle_us),
         )
         new = msgspec.structs.replace(new, removed=_removed_in(outcome))
         if new != last:
             put = {ASSIGNMENT: msgspec.msgpack.encode(new), ASSIGNED: b""}
             expect = {ASSIGNMENT: self._assigned_revision}
             self._take(await self._meta.transact(expect=expect, put=put, read=[ASSIGNMENT]))
+            for name, server in self._assignment.servers.items():
+                if server.live and not server.able and last.servers.get(name, server).able:
+                    log.warning("server %s gets no shards: %s", name, _why_unable(name, heartbeats))
+
+
+def _why_unable(name: str, heartbeats: Mapping[str, Heartbeat]) -> str:
+    if (its := heartbeats.get(name)) and not its.able:
+        return "its owners lack the time, or cannot store" if its.owners else "none of its owners runs"
+    count = sum(name in each.cannot_call for each in heartbeats.values())
+    return f"{count} servers cannot call it" if count else "it waits for the others, or for its upgrade"
 
 
 def _removed_in(outcome: Outcome) -> tuple[str, ...]:

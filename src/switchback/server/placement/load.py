@@ -5,20 +5,30 @@ CPU time would be a worse guide: a backlog or a replay looks like load, and a mo
 """
 
 from collections import deque
+from collections.abc import Iterable
 
 from switchback.clock import SECOND_US
 from switchback.server.placement.heartbeat import ShardLoad
-from switchback.timing import BATCH_INTERVAL_US
+from switchback.timing import BATCH_INTERVAL_US, GATHER_US
 
 FULL_US = 500_000
 """What a process should carry at most. The rest of its core is for backlogs and a dead server's shards."""
 SHARD_US = FULL_US // 400
 STREAM_US = FULL_US // 12_500
+EXPERIMENT_US = FULL_US // 4000
+"""For each one on a shard's cluster. The assigner adds it, so it counts before any measurement has come."""
 HANDSHAKE_US = 700
 """A server can take a new connection this often."""
 _MEASUREMENTS_PER_US = 30
 _WINDOW_US = 3 * BATCH_INTERVAL_US
 UNUSED_AFTER_US = 600 * SECOND_US
+_GATHERED_US = FULL_US // 3
+"""Two seconds' worth of this is still stored and answered before any node calls its answer overdue."""
+
+
+def gather_us_for(loads: Iterable[ShardLoad]) -> int:
+    """For the grants of an owner with those shards."""
+    return GATHER_US if sum(each.work_us for each in loads) <= _GATHERED_US else 0
 
 
 class LoadMeter:

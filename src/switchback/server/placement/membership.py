@@ -13,9 +13,9 @@ log = logging.getLogger(__name__)
 
 
 class Membership:
-    def __init__(self, identity: Member, seats: Sequence[Peer] = ()) -> None:
-        """`seats` are the servers that run etcd, as this one was told at its start."""
-        self._seats = seats
+    def __init__(self, identity: Member, etcd_members: Sequence[Peer] = ()) -> None:
+        """`etcd_members` are the servers that run etcd, as this one was told at its start."""
+        self._etcd_members = etcd_members
         self.identity = identity
         self.name = identity.name
         self.assignment = Assignment()
@@ -48,9 +48,13 @@ class Membership:
         """A new install has zones before it has heard from their servers. The seats stand in for those."""
         peers = self.peers()
         if len({peer.zone for peer in peers}) > 1:
-            self._seats = ()  # For good: a zone that is missing later has been removed.
+            self._etcd_members = ()  # For good: a zone that is missing later has been removed.
         known = {*self.servers, *self.assignment.removed}
-        return peers + [seat for seat in self._seats if seat.zone and seat.name not in known]
+        return peers + [
+            etcd_member
+            for etcd_member in self._etcd_members
+            if etcd_member.zone and etcd_member.name not in known
+        ]
 
     def follow(self, assignment: Assignment) -> None:
         if not self.identity.worker_of:

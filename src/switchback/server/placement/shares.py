@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable, Mapping
 from switchback.ledger.shards import cluster_of
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.rules import refuse
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.catalog.scope import Scope
 from switchback.server.placement.assignment import MAX_SHARDS, Assignment
 
@@ -44,11 +44,11 @@ def has_share_left(scope: Scope, assignment: Assignment, own: Collection[str]) -
     return taken(scope, assignment.owners) + opened * len(assignment.servers) < TEAM_SHARDS
 
 
-def check_share(scope: Scope, histories: Mapping[str, History], new: Experiment, now_us: int) -> None:
+def check_share(scope: Scope, records: Mapping[str, ExperimentRecord], new: Experiment, now_us: int) -> None:
     """An experiment's clusters always get their shards, so a team's count when it names them."""
     if scope.is_whole:
         return
-    named = {cluster for each in histories.values() if each.end_us > now_us for cluster in each.clusters()}
+    named = {cluster for each in records.values() if each.end_us > now_us for cluster in each.clusters()}
     if new.weights.keys() - named and (count := taken(scope, named.union(new.weights))) > TEAM_SHARDS:
         raise refuse(
             "clusters",

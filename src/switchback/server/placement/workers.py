@@ -34,7 +34,7 @@ STEADY_AFTER_US = 10 * SECOND_US
 FAILING_AFTER_US = 30 * SECOND_US
 """With no worker that has run for `STEADY_AFTER_US`. One restart takes less."""
 SPARE_BRIEFED_EVERY_US = 10 * SECOND_US
-"""An owner with no shard needs no news of heartbeats. It still must look at its clock: see `time_gaps`."""
+"""An owner with no shard needs no news of heartbeats. It still must look at its clock: see `gaps`."""
 _LONGEST_STEP_US = 64 * HUNG_AFTER_US
 _FORGIVEN_AFTER_US = 600 * SECOND_US
 

@@ -13,7 +13,7 @@ from switchback.ledger.appliers import applied
 from switchback.ledger.merge import all_applied
 from switchback.schedule.experiment import MINUTE_US, Experiment
 from switchback.schedule.rules import suggestion
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.results.sources import SourceTrouble, of_sources, troubles_of
 from switchback.wire.labels import MARK
@@ -24,7 +24,7 @@ FIRST_LOOK_US = 5 * MINUTE_US
 """Into an experiment's first block, or half of it if that is less."""
 
 
-class Sight(msgspec.Struct, frozen=True):
+class WatchHealth(msgspec.Struct, frozen=True):
     """Of one experiment in one shard, over the last block that it closed and those that are open."""
 
     cluster: str
@@ -37,15 +37,17 @@ class Sight(msgspec.Struct, frozen=True):
     known_metrics: list[str] = []
     """Some that its nodes do record, if any is unread."""
     troubles: list[SourceTrouble] = []
+    has_closed: bool = False
+    """Until it has closed a block, a query may not have been asked."""
 
 
-def sights_of(shard: OwnedShard) -> Iterator[Sight]:
+def watch_healths_of(shard: OwnedShard) -> Iterator[WatchHealth]:
     """A shard with no node has none, since `status` names its cluster for that."""
     if not (shard.held and shard.senders.by_stream):
         return
     ledger = shard.held.ledger
     state, by_experiment, known = ledger.state, defaultdict(list), None
-    for tally in ledger.tallies():
+    for tally in state.tallies:
         by_experiment[tally.plan.experiment].append(tally)
     troubles = troubles_of(state)
     for name, tallies in by_experiment.items():
@@ -53,29 +55,47 @@ def sights_of(shard: OwnedShard) -> Iterator[Sight]:
         due_us = first.start_us + min(FIRST_LOOK_US, (first.end_us - first.start_us) // 2)
         due = closed is not None or any(e.watermark_us >= due_us for e in state.roster.streams.values())
         read = set(closed or ()).union(*(tally.read_metrics() for tally in tallies))
+        if not read.issuperset(first.metrics):  # Only then, since it tallies the latest rows apart for each.
+            read = read.union(*(ledger.tally(name, each.plan.block).read_metrics() for each in tallies))
         if (unread := [metric for metric in first.metrics if metric not in read]) and known is None:
             groups = (group for sender in shard.senders.by_stream.values() for group in sender.meter.groups)
             columns = {column for group in groups for column in group.metrics}
             known = sorted(column for column in columns if not column.startswith(MARK))[:MAX_METRICS]
-        yield Sight(state.cluster, name, due, unread, applied(state, tallies[-1]), known or [], troubles)
+        yield WatchHealth(
+            state.cluster,
+            name,
+            due,
+            unread,
+            applied(state, tallies[-1]),
+            known or [],
+            troubles,
+            closed is not None,
+        )
 
 
-def of_blindness(sights: Iterable[Sight], histories: Mapping[str, History], now_us: int) -> Iterator[Concern]:
-    grouped: dict[str, dict[str, list[Sight]]] = defaultdict(lambda: defaultdict(list))
-    for sight in sights:
-        grouped[sight.experiment][sight.cluster].append(sight)
+def of_blindness(
+    watch_healths: Iterable[WatchHealth], records: Mapping[str, ExperimentRecord], now_us: int
+) -> Iterator[Concern]:
+    grouped: dict[str, dict[str, list[WatchHealth]]] = defaultdict(lambda: defaultdict(list))
+    for watch_health in watch_healths:
+        grouped[watch_health.experiment][watch_health.cluster].append(watch_health)
     for name, by_cluster in sorted(grouped.items()):
-        if (history := histories.get(name)) and history.state(now_us) == "running":
-            experiment = history.version_at(history.experiment.block_at(now_us)).experiment
+        if (record := records.get(name)) and record.state(now_us) == "running":
+            experiment = record.version_at(record.experiment.block_at(now_us)).experiment
             due = {cluster: some for cluster, some in by_cluster.items() if all(each.due for each in some)}
             yield from _unapplied(experiment, due)
-            troubles = [each for some in by_cluster.values() for sight in some for each in sight.troubles]
+            troubles = [
+                each
+                for some in by_cluster.values()
+                for watch_health in some
+                for each in watch_health.troubles
+            ]
             yield from of_sources(experiment, troubles)
             explained = {(each.cluster, each.problem.metric) for each in troubles if each.everywhere}
             yield from _unread(experiment, due, explained)
 
 
-def _unapplied(experiment: Experiment, by_cluster: Mapping[str, list[Sight]]) -> Iterator[Concern]:
+def _unapplied(experiment: Experiment, by_cluster: Mapping[str, list[WatchHealth]]) -> Iterator[Concern]:
     driven = {cluster: all_applied([each.applied for each in some]) for cluster, some in by_cluster.items()}
     for setting in experiment.changed_settings:
         lacking = {cluster: own for cluster, own in driven.items() if own is not None and setting not in own}
@@ -90,7 +110,7 @@ def _unapplied(experiment: Experiment, by_cluster: Mapping[str, list[Sight]]) ->
 
 
 def _unread(
-    experiment: Experiment, by_cluster: Mapping[str, list[Sight]], explained: set[tuple[str, str]]
+    experiment: Experiment, by_cluster: Mapping[str, list[WatchHealth]], explained: set[tuple[str, str]]
 ) -> Iterator[Concern]:
     rules = {rule.metric: rule for rule in experiment.series_rules}
     companions = {name for rule in rules.values() for name in rule.companions}
@@ -98,13 +118,17 @@ def _unread(
         blind = {
             cluster: some
             for cluster, some in by_cluster.items()
-            if all(metric in s.unread for s in some) and (cluster, metric) not in explained
+            if all(metric in s.unread for s in some)
+            and (cluster, metric) not in explained
+            and (metric not in experiment.queries or all(s.has_closed for s in some))
         }
         if not blind or metric in companions:
             continue
         text = f"The metric {metric} of {experiment.name} reads nothing in {listed(blind)}."
         if metric in rules:
             text += f" `switchback create --check FILE` shows what {rules[metric].series} matches."
+        elif metric in experiment.queries:
+            text += f" `switchback create --check FILE` shows what {experiment.queries[metric]} answers."
         else:
             known = {name for some in blind.values() for each in some for name in each.known_metrics}
             if others := known - {metric}:

@@ -34,7 +34,7 @@ from switchback.ledger.histogram import bucket_bounds
 from switchback.ledger.seal import MetricSummary, Missing, Seal
 from switchback.ledger.shards import shard_name
 from switchback.schedule.plan import KEPT, OTHER_VALUES, label_key
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.results.reader import Reader, read_ahead
 from switchback.server.results.summaries import Line
 from switchback.wire.limits import MAX_CANDIDATES
@@ -105,15 +105,15 @@ def summarize(seal: Seal, late: int) -> SealedBlock:
     return _shown(Line.of(seal), seal.missing, late)
 
 
-def with_names(block: SealedBlock, history: History) -> SealedBlock:
+def with_names(block: SealedBlock, record: ExperimentRecord) -> SealedBlock:
     """A seal knows a candidate only by its number."""
-    if not history.experiment.candidates:
+    if not record.experiment.candidates:
         return block
-    earlier = history.version_at(block.block - 1).number
+    earlier = record.version_at(block.block - 1).number
     outlasting = block.outlasting and {
-        history.arm_name(earlier, _NUMBERS[label]): count for label, count in block.outlasting.items()
+        record.arm_name(earlier, _NUMBERS[label]): count for label, count in block.outlasting.items()
     }
-    arm = history.arm_name(block.version, _NUMBERS[block.arm])
+    arm = record.arm_name(block.version, _NUMBERS[block.arm])
     return msgspec.structs.replace(block, arm=arm, outlasting=outlasting)
 
 

@@ -8,8 +8,9 @@ from typing import NamedTuple, Protocol
 from switchback.analysis.report import Verdict
 from switchback.api.status import Concern
 from switchback.errors import SwitchbackError
-from switchback.schedule.versions import HaltingVerdict, History
+from switchback.schedule.versions import ExperimentRecord, HaltingVerdict
 from switchback.server.halting.announcements import Announced
+from switchback.server.halting.events import Value
 from switchback.server.results.outliving import outliving
 
 
@@ -32,16 +33,19 @@ class Judged(NamedTuple):
     headline: str
     halting: HaltingVerdict | None
     """Set if the results call for a halt."""
+    values: tuple[Value, ...] = ()
+    end_block: int = 0
+    """It rests on the blocks before this one."""
 
 
 class Findings(Protocol):
     """What a server's own process needs of the seals. Its reader works them out."""
 
-    async def basis(self, history: History) -> Basis: ...
+    async def basis(self, record: ExperimentRecord) -> Basis: ...
 
-    async def verdict(self, history: History) -> Judged: ...
+    async def verdict(self, record: ExperimentRecord) -> Judged: ...
 
-    async def exclusions(self, history: History) -> list[Concern]:
+    async def exclusions(self, record: ExperimentRecord) -> list[Concern]:
         """Of the clusters that have lost one of their latest blocks, the worst first."""
 
 
@@ -51,28 +55,28 @@ class Briefs:
         self._announced = announced
         self._known: dict[str, tuple[str, Brief]] = {}
 
-    async def of(self, histories: Collection[History], patience_s: float) -> dict[str, Brief]:
+    async def of(self, records: Collection[ExperimentRecord], patience_s: float) -> dict[str, Brief]:
         """Those that are ready in time. The others are worked out in the background, for the next call."""
         briefs = {}
 
-        async def add(history: History) -> None:
+        async def add(record: ExperimentRecord) -> None:
             with contextlib.suppress(SwitchbackError, TimeoutError):
                 async with asyncio.timeout(patience_s):
-                    briefs[history.name] = await self._brief(history)
+                    briefs[record.name] = await self._brief(record)
 
-        await asyncio.gather(*map(add, histories))
+        await asyncio.gather(*map(add, records))
         return briefs
 
-    async def _brief(self, history: History) -> Brief:
-        basis = await self._findings.basis(history)
-        if (announced := self._announced(history.name)).judged == basis.key and announced.headline:
+    async def _brief(self, record: ExperimentRecord) -> Brief:
+        basis = await self._findings.basis(record)
+        if (announced := self._announced(record.name)).judged == basis.key and announced.headline:
             return Brief(announced.verdict, announced.headline, basis.all_sealed)
-        if self._known.get(history.name, ("",))[0] != basis.key:
-            return await outliving(self._work_out(history, basis))
-        return self._known[history.name][1]
+        if self._known.get(record.name, ("",))[0] != basis.key:
+            return await outliving(self._work_out(record, basis))
+        return self._known[record.name][1]
 
-    async def _work_out(self, history: History, basis: Basis) -> Brief:
-        judged = await self._findings.verdict(history)
+    async def _work_out(self, record: ExperimentRecord, basis: Basis) -> Brief:
+        judged = await self._findings.verdict(record)
         brief = Brief(judged.verdict, judged.headline, basis.all_sealed)
-        self._known[history.name] = basis.key, brief
+        self._known[record.name] = basis.key, brief
         return brief

@@ -36,8 +36,8 @@ def of_denials(denials: Sequence[Denial], catalog: Catalog) -> Iterator[Concern]
             "their measurements are spooled, and would then be late."
         )
         held_up = [
-            history.name
-            for history in catalog.histories.values()
-            if history.state(now.middle_us) == "running" and not clusters.isdisjoint(history.clusters())
+            record.name
+            for record in catalog.records.values()
+            if record.state(now.middle_us) == "running" and not clusters.isdisjoint(record.clusters())
         ]
         yield Concern("denied", text, "switchback credentials list", True, held_up)

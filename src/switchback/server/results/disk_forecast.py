@@ -11,7 +11,7 @@ from switchback.errors import InputError
 from switchback.log.retention import Retention
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.forecast import DiskForecast, Disks, Traffic, forecast
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.layout import COPIES
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.results.owners import Owners, SelfReport
@@ -31,23 +31,20 @@ class Forecaster:
         if (now := self._catalog.now()) is None:
             return None
         found = forecast(
-            self._catalog.histories.values(), _traffic(reports), self._disks(reports), now.middle_us
+            self._catalog.records.values(), _traffic(reports), self._disks(reports), now.middle_us
         )
         return found if found.measurements_per_s else None
 
     async def admit(self, experiment: Experiment, force: bool) -> DiskForecast | None:
         """Refuse it if the disks would fill, and it would add to that. None if there was no time to ask."""
-        now_us, stored = self._catalog.known_now().high_us, self._catalog.histories.get(experiment.name)
-        try:  # A server that does not answer must not make it miss its start.
-            async with asyncio.timeout(None if stored else (experiment.start_us - now_us) / SECOND_US / 4):
-                reports = await self._recent_reports(now_us)
-        except TimeoutError:
+        now_us, stored = self._catalog.known_now().high_us, self._catalog.records.get(experiment.name)
+        if (reports := await self.reports_before(experiment)) is None:
             return None
         traffic, disks = _traffic(reports), self._disks(reports)
-        others = [history for history in self._catalog.histories.values() if history.name != experiment.name]
-        history = stored.extended(experiment, now_us) if stored else History.begin(experiment)
-        before = forecast(self._catalog.histories.values(), traffic, disks, now_us)
-        after = forecast([*others, history], traffic, disks, now_us)
+        others = [record for record in self._catalog.records.values() if record.name != experiment.name]
+        record = stored.extended(experiment, now_us) if stored else ExperimentRecord.begin(experiment)
+        before = forecast(self._catalog.records.values(), traffic, disks, now_us)
+        after = forecast([*others, record], traffic, disks, now_us)
         if after.full_at_us and after.needs_bytes > before.needs_bytes and not force:
             self._asked_us = 0  # The next try may follow a change that makes room.
             raise InputError(
@@ -56,6 +53,15 @@ class Forecaster:
             )
         sending = any(shard.measurements_per_s for shard in traffic if shard.cluster in experiment.weights)
         return after if sending else replace(after, measurements_per_s=0)
+
+    async def reports_before(self, experiment: Experiment) -> Sequence[SelfReport] | None:
+        """None if there was no time. A server that does not answer must not make it miss its start."""
+        now_us, is_new = self._catalog.known_now().high_us, experiment.name not in self._catalog.records
+        try:
+            async with asyncio.timeout((experiment.start_us - now_us) / SECOND_US / 4 if is_new else None):
+                return await self._recent_reports(now_us)
+        except TimeoutError:
+            return None
 
     async def _recent_reports(self, now_us: int) -> Sequence[SelfReport]:
         """Traffic is a long-run mean, so a script that creates many experiments need not ask for each."""

@@ -19,7 +19,7 @@ from switchback.api.status import Concern, ServerStatus, Status
 from switchback.ledger.seal import CACHE_UNCONFIRMED, Seal
 from switchback.schedule.grants import Schedule
 from switchback.schedule.plan import KEPT
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.results.by_cluster import RosterSummary, roster_summaries
 from switchback.server.results.owners import SelfReport, served_clusters
 from switchback.server.results.reader import Reader
@@ -76,10 +76,10 @@ class FleetView(msgspec.Struct, frozen=True, kw_only=True):
     unconfirmed: list[UnconfirmedBlock]
 
 
-async def latest_seals(reader: Reader, history: History) -> list[list[Seal]]:
+async def latest_seals(reader: Reader, record: ExperimentRecord) -> list[list[Seal]]:
     """For each cluster, those around its last flip and its last, in order."""
-    seals = await reader.seals(history.name, history.clusters())
-    schedule, ends = Schedule(history), seals.recent.sealed_until
+    seals = await reader.seals(record.name, record.clusters())
+    schedule, ends = Schedule(record), seals.recent.sealed_until
     flips = await asyncio.to_thread(lambda: {c: _last_flip(schedule, c, ends[c]) for c in ends})
     last = {cluster: range(max(end - 1, flips[cluster].stop), end) for cluster, end in ends.items()}
     lines = [line.seal for wanted in (flips, last) async for line in seals.lines(wanted)]
@@ -89,7 +89,7 @@ async def latest_seals(reader: Reader, history: History) -> list[list[Seal]]:
 
 def _last_flip(schedule: Schedule, cluster: str, end_block: int) -> range:
     """The blocks on either side of it. After a long hold, that is many blocks ago."""
-    reach = 2 * schedule.history.version_at(end_block - 1).experiment.design.longest_hold_blocks + 3
+    reach = 2 * schedule.record.version_at(end_block - 1).experiment.design.longest_hold_blocks + 3
     arms = b"".join(run.arms for run in schedule.runs(cluster, max(end_block - reach, 0), end_block))
     flip_block = end_block - len(arms) + len(arms.rstrip(arms[-1:]))
     return range(max(flip_block - 1, 0), min(flip_block + 1, end_block))
@@ -108,7 +108,7 @@ def fleet_view(
         now_us=status.now_us or 0,
         servers=status.servers,
         attention=status.attention,
-        rosters=sorted(rosters, key=lambda roster: roster.slowest.watermark_us),
+        rosters=sorted(rosters, key=lambda roster: roster.slowest.paced_us),
         empty=sorted((wanted & served_clusters(reports)) - {roster.cluster for roster in rosters}),
         away=sorted(away, key=lambda each: -each[1].silent_us),
         overdue=sorted((block for block in status.waiting if block.overdue), key=attrgetter("end_us")),
@@ -117,22 +117,22 @@ def fleet_view(
     )
 
 
-def arm_at(history: History, cluster: str, block: int) -> str:
-    version = history.version_at(block)
-    return history.arm_name(version.number, version.experiment.assignment()(cluster, block, 1)[0])
+def arm_at(record: ExperimentRecord, cluster: str, block: int) -> str:
+    version = record.version_at(block)
+    return record.arm_name(version.number, version.experiment.assignment()(cluster, block, 1)[0])
 
 
-def named(rows: list[_Row], histories: Iterable[History]) -> list[_Row]:
+def named(rows: list[_Row], records: Iterable[ExperimentRecord]) -> list[_Row]:
     """A seal knows a candidate only by its number."""
-    several = {each.name: each for each in histories if each.experiment.candidates}
+    several = {each.name: each for each in records if each.experiment.candidates}
     return [
         replace(row, arm=arm_at(its, row.cluster, row.block)) if (its := several.get(row.experiment)) else row
         for row in rows
     ]
 
 
-def exclusions(runs: Sequence[Sequence[Seal]], histories: Iterable[History] = ()) -> Iterator[Concern]:
-    for each in named(_unconfirmed_in(runs), histories):
+def exclusions(runs: Sequence[Sequence[Seal]], records: Iterable[ExperimentRecord] = ()) -> Iterator[Concern]:
+    for each in named(_unconfirmed_in(runs), records):
         if each.share > MAX_EXCLUDED_SHARE:
             text = (
                 f"{each.cluster} lost {each.arm} block {each.block:,} of {each.experiment}: {each.share:.0%} "

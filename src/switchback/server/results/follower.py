@@ -7,15 +7,22 @@ seal that was committed before it, or fails, and it never waits for another expe
 
 One server publishes all that has come, which keeps that stretch short for all. The others do nothing until
 they are asked. No answer depends on who publishes, or whether anyone does: the key moves by compare-and-swap.
+To follow a chain is to fetch every experiment's seals. So in a burst, as when a hundred experiments end a
+block together, a read stops following once the publisher's work is due. If a user has asked for it, or its
+experiment is dealt to this reader, it follows that experiment alone, in `excerpts`. Any other waits for the
+publisher.
 
 Only seals and late notes are on these chains, so nothing here can show a metric of an unsealed block.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Collection, Coroutine
+from collections.abc import Awaitable, Callable, Collection, Coroutine
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import islice
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -26,6 +33,7 @@ from switchback.log.chain import HEADS, Head, decode_head
 from switchback.log.reports import Link, read_link
 from switchback.metadata.store import MetaStore, Outcome
 from switchback.segments.store import Ref, SegmentStore
+from switchback.server.results.excerpts import MOST_LINKS, Excerpts, Stretch
 from switchback.server.results.mending import GIVEN_UP, SummaryStore
 from switchback.server.results.outliving import outliving
 from switchback.server.results.summaries import (
@@ -47,6 +55,11 @@ FOLLOW_EVERY_S = 2
 PUBLISH_REPORTS = 500
 PUBLISH_REPORTS_PER_SHARD = 8
 """Publish once both are reached. A summary has a fixed cost for each shard."""
+PUBLISH_BYTES = 8 << 20
+"""Or once the reports come to this."""
+BURST_SHARDS = 128
+"""It is a burst if so many chains are still to be followed then."""
+PUBLISHER_PATIENCE_S = 180
 MAX_REPORTS = 100_000
 MAX_REPORTS_BYTES = 256 << 20
 """In memory. A server that has this much, as after an upgrade or a restore, must publish it to go on."""
@@ -72,6 +85,12 @@ class _Followed:
     reports_bytes: int = 0
     is_full: bool = False
     """Once it is, cursors may be anywhere between heads, and it is good only for publishing."""
+    published: asyncio.Future[None] | None = None
+    """Done once there is a later directory, or the wait for it has been given up."""
+    alone: dict[str, "_Followed"] = field(default_factory=dict)
+    """By experiment, what has been found of it alone since the same directory."""
+    is_backlog: bool = False
+    """It has proved too much to follow in that way."""
 
     async def tail(self, store: SegmentStore, experiment: str) -> Tail:
         if experiment not in self.tails:
@@ -91,6 +110,28 @@ class _Look(NamedTuple):
     """A later look has later heads."""
     followed: _Followed
     heads: dict[str, Head]
+    read_part: Callable[[Ref], Awaitable[Link]] | None = None
+    """Of a link, if only one experiment is followed."""
+
+    def has_moved(self, shard: str) -> bool:
+        return self.heads.get(shard, Head()).reports != self.followed.cursors.get(shard)
+
+    def has_reached(self, shard: str) -> bool:
+        """Or passed this look's head."""
+        return self.followed.reached.get(shard, (0,))[0] >= self.number
+
+    def is_due(self, shards: list[str]) -> bool:
+        """Whether to follow the last of them would be the publisher's work."""
+        followed = self.followed
+        has_much = followed.reports_bytes >= PUBLISH_BYTES and not followed.is_backlog
+        return has_much and (followed.is_full or self.has_moved(shards[-1]))
+
+    def is_burst(self, shards: Collection[str]) -> bool:
+        """If so, the publisher is sure to find its work due."""
+        followed = self.followed
+        if followed.reports_bytes < PUBLISH_BYTES or (followed.published and followed.published.done()):
+            return False
+        return sum(1 for _ in islice(filter(self.has_moved, shards), BURST_SHARDS)) == BURST_SHARDS
 
 
 class Snapshot(NamedTuple):
@@ -103,8 +144,19 @@ class _OtherHistoryError(Exception):
     """A head does not lead back to its cursor."""
 
 
+class _BacklogError(Exception):
+    """A chain is too long to follow for one experiment."""
+
+
 class Follower:
-    def __init__(self, meta: MetaStore, store: SegmentStore) -> None:
+    def __init__(
+        self,
+        meta: MetaStore,
+        store: SegmentStore,
+        excerpts: Excerpts | None = None,
+        is_dealt: Callable[[str], bool] = lambda _: False,
+    ) -> None:
+        self._excerpts, self._is_dealt = excerpts, is_dealt
         self._meta = meta
         self._store = store
         self.summaries = SummaryStore(meta, store)
@@ -153,8 +205,9 @@ class Follower:
             raise UnavailableError("This server cannot follow the seals. Its log has the cause.") from error
 
     async def _snapshot(self, experiment: str, clusters: Collection[str], asked: bool) -> Snapshot:
+        alone = experiment if self._excerpts and (asked or self._is_dealt(experiment)) else None
         while True:
-            look, errors = await self._catch_up(lambda shard: cluster_of(shard) in clusters)
+            look, errors = await self._catch_up(lambda shard: cluster_of(shard) in clusters, not asked, alone)
             for shard, error in errors.items():
                 raise UnavailableError(f"The seals of {cluster_of(shard)} cannot be read: {error}")
             tail, reached = await look.followed.tail(self.summaries, experiment), look.followed.reached
@@ -163,24 +216,36 @@ class Follower:
                 return Snapshot(heads, (await tail.up_to(tail.mark(), asked)).recent)
 
     async def _publish_if_due(self) -> bool:
-        (_, followed, heads), _ = await self._catch_up(lambda _: True)
+        (_, followed, heads, _), _ = await self._catch_up(lambda _: True)
         due = followed.reports >= max(PUBLISH_REPORTS, PUBLISH_REPORTS_PER_SHARD * len(heads))
+        due |= followed.reports_bytes >= PUBLISH_BYTES
         if due:  # What comes while it publishes is taken in twice, so the slow part goes first.
             for tail in list(followed.tails.values()):
                 await tail.up_to(tail.mark())
-            (_, followed, heads), _ = await self._catch_up(lambda _: True)
+            (_, followed, heads, _), _ = await self._catch_up(lambda _: True)
         # A forgotten shard may start a new log, which would not lead back to its stored cursor.
         if due or followed.directory.cursors.keys() - heads.keys():
             await self._publish(followed)
         return due
 
-    async def _catch_up(self, wanted: Callable[[str], bool]) -> tuple[_Look, dict[str, str]]:
-        """Follow those shards to their heads. Return too why chains could not be read, by shard."""
+    async def _catch_up(
+        self, wanted: Callable[[str], bool], is_patient: bool = False, alone: str | None = None
+    ) -> tuple[_Look, dict[str, str]]:
+        """Follow those shards to their heads. Return too why chains could not be read, by shard.
+
+        The look may have nothing but the experiment that will do `alone`.
+        """
+        until_s = asyncio.get_running_loop().time() + PUBLISHER_PATIENCE_S
         while True:
             look = await self._look()
             followed = look.followed
+            shards = list(filter(wanted, {*followed.cursors, *look.heads}))
+            if alone and not followed.is_backlog:
+                stops: Callable[[list[str]], bool] = look.is_due
+            else:
+                stops = look.is_burst if is_patient else lambda _: False
             try:
-                errors = await self._follow_all(look, list(filter(wanted, {*followed.cursors, *look.heads})))
+                errors = {} if alone in followed.alone else await self._follow_all(look, shards, stops)
             except _OtherHistoryError as error:
                 log.warning("The log of %s is not the one that was followed. Starting again.", error)
                 self.restarts += 1
@@ -188,9 +253,68 @@ class Follower:
                 if self._followed is followed:
                     self._followed = None if had_news else _Followed(followed.revision, Directory(), {})
                 continue
+            if shards and alone and not followed.is_backlog:
+                if found := await self._follow_alone(look, wanted, alone):
+                    return found
+            elif shards:
+                followed.published = followed.published or outliving(self._await_publisher(followed))
+                await asyncio.shield(followed.published)
+                is_patient = asyncio.get_running_loop().time() < until_s
+            elif followed.is_full:
+                await self._publish(followed)
+            else:
+                return look, errors
+
+    async def _follow_alone(
+        self, look: _Look, wanted: Callable[[str], bool], experiment: str
+    ) -> tuple[_Look, dict[str, str]] | None:
+        """None if that will not do."""
+        whole, excerpts = look.followed, self._excerpts
+        assert excerpts
+        if experiment not in whole.alone:
+            cursors = dict(whole.directory.cursors)
+            whole.alone[experiment] = _Followed(
+                whole.revision, whole.directory, cursors, stretches=whole.stretches
+            )
+        followed, fetched = whole.alone[experiment], dict[Ref, Link]()
+
+        async def read_part(ref: Ref) -> Link:
+            return fetched.get(ref) or await excerpts.read(experiment, ref)
+
+        look = look._replace(followed=followed, read_part=read_part)
+        shards = list(filter(wanted, {*followed.cursors, *look.heads}))
+        index = (await followed.tail(self.summaries, experiment)).index
+        stretches = {
+            shard: Stretch(
+                look.heads.get(shard, Head()).reports,
+                followed.cursors.get(shard),
+                index.unpaired.get(cluster_of(shard)),
+            )
+            for shard in shards
+            if look.has_moved(shard) and not look.has_reached(shard)
+        }
+        fetched |= await excerpts.fetch(experiment, stretches)
+        try:
+            errors = await self._follow_all(look, shards, lambda _: False)
             if not followed.is_full:
                 return look, errors
-            await self._publish(followed)
+        except _OtherHistoryError:
+            self.restarts += 1
+        except _BacklogError:
+            pass
+        whole.is_backlog, whole.alone = True, {}
+        return None
+
+    async def _await_publisher(self, followed: _Followed) -> None:
+        until_s = asyncio.get_running_loop().time() + PUBLISHER_PATIENCE_S
+        while asyncio.get_running_loop().time() < until_s:
+            await asyncio.sleep(FOLLOW_EVERY_S)
+            with contextlib.suppress(UnavailableError):
+                if self._followed is not followed or not await self._is_latest(followed):
+                    return
+
+    async def _is_latest(self, followed: _Followed) -> bool:
+        return (await self._meta.transact(read=[SUMMARIES])).revision_of(SUMMARIES) == followed.revision
 
     async def _look(self) -> _Look:
         if self._next_look is None:
@@ -215,11 +339,14 @@ class Follower:
             self._followed = _Followed(revision, directory, dict(directory.cursors))
         return self._followed
 
-    async def _follow_all(self, look: _Look, shards: list[str]) -> dict[str, str]:
+    async def _follow_all(
+        self, look: _Look, shards: list[str], stops: Callable[[list[str]], bool]
+    ) -> dict[str, str]:
+        """What is left when it `stops` stays in `shards`."""
         errors = {}
 
         async def follow_some() -> None:
-            while shards:
+            while shards and not stops(shards):
                 shard = shards.pop()
                 try:
                     await self._follow(look, shard)
@@ -236,13 +363,13 @@ class Follower:
         """The tails get all of the new links at once, so that any mark falls at a head."""
         followed, head = look.followed, look.heads.get(shard, Head())
         async with followed.turns[shard]:
-            if followed.is_full or followed.reached.get(shard, (0,))[0] >= look.number:
+            if followed.is_full or look.has_reached(shard):
                 return
-            links, found = await self._links_since(followed.cursors.get(shard), head.reports, shard), []
+            links, found = await self._links_since(look, shard), []
             try:
                 while links and not followed.is_full:
                     ref, held = links.pop()
-                    queued = await self._sort(followed, ref, held or await read_link(self._store, ref))
+                    queued = await self._sort(look, ref, held or await self._read(look, ref))
                     found.append((ref, queued))
                     followed.count(queued)
             except SwitchbackError:
@@ -255,28 +382,32 @@ class Follower:
                     followed.tails[each.report.experiment].add(each)
             followed.reached[shard] = look.number, head
 
-    async def _links_since(
-        self, cursor: Ref | None, ref: Ref | None, shard: str
-    ) -> list[tuple[Ref, Link | None]]:
+    async def _read(self, look: _Look, ref: Ref) -> Link:
+        return await (look.read_part or partial(read_link, self._store))(ref)
+
+    async def _links_since(self, look: _Look, shard: str) -> list[tuple[Ref, Link | None]]:
         """The newest is first."""
+        cursor, ref = look.followed.cursors.get(shard), look.heads.get(shard, Head()).reports
         links: list[tuple[Ref, Link | None]] = []
         held_bytes = 0
         while ref != cursor:
             if ref is None:
                 raise _OtherHistoryError(shard)
-            link = await read_link(self._store, ref)
+            if look.read_part and len(links) == MOST_LINKS:
+                raise _BacklogError
+            link = await self._read(look, ref)
             held_bytes += link.size_bytes
             links.append((ref, link if held_bytes <= _HELD_BYTES or not links else None))
             ref = link.previous
         return links
 
-    async def _sort(self, followed: _Followed, source: Ref, link: Link) -> list[Queued]:
+    async def _sort(self, look: _Look, source: Ref, link: Link) -> list[Queued]:
         """With all that a tail needs, so that taking the reports in cannot fail for want of a segment."""
         queued, earlier = [], dict[Ref, Link]()
         for report in link.encoded():
-            tail, partner = await followed.tail(self.summaries, report.experiment), None
+            tail, partner = await look.followed.tail(self.summaries, report.experiment), None
             if report.block and (ref := tail.stored_partner(report)):
-                earlier[ref] = earlier.get(ref) or await read_link(self._store, ref)
+                earlier[ref] = earlier.get(ref) or await self._read(look, ref)
                 partner = earlier[ref].encoded_seal(report.experiment, report.block - 1)
             queued.append(Queued(report, source, partner))
         return queued
@@ -284,7 +415,7 @@ class Follower:
     async def _publish(self, followed: _Followed) -> None:
         """Of servers that race, one wins. The next look starts from its directory."""
         async with self._publishing:
-            if (await self._meta.transact(read=[SUMMARIES])).revision_of(SUMMARIES) != followed.revision:
+            if not await self._is_latest(followed):
                 return
             cursors, indexes = dict(followed.cursors), dict(followed.directory.indexes)
             marks = [(name, tail, tail.mark(for_storing=True)) for name, tail in followed.tails.items()]

@@ -35,16 +35,16 @@ def of_limits(catalog: Catalog, shards: Collection[str], scope: Scope) -> Iterat
                 )
                 yield Concern("install", text, urgent=used >= shares.TEAM_SHARDS)
     if scope.is_whole:
-        fix = "credentials. Revoke those that are not in use."
-        yield from _near("This install has", len(working), MAX_CREDENTIALS, fix)
-    live = [h for h in catalog.histories.values() if now and h.state(now.middle_us) in ("waiting", "running")]
-    counts = Counter(cluster for history in live for cluster in history.experiment.weights)
+        remedy = "credentials. Revoke those that are not in use."
+        yield from _near("This install has", len(working), MAX_CREDENTIALS, remedy)
+    live = [h for h in catalog.records.values() if now and h.state(now.middle_us) in ("waiting", "running")]
+    counts = Counter(cluster for record in live for cluster in record.experiment.weights)
     for cluster, count in counts.most_common(1):
-        fix = "experiments running or waiting. At the limit, `create` is refused."
-        yield from _near(f"{cluster} has", count, MAX_EXPERIMENTS, fix)
-    for history in live:
-        fix = "versions. At the limit, `edit` is refused."
-        yield from _near(f"{history.name} has", len(history.versions), MAX_VERSIONS, fix)
+        remedy = "experiments running or waiting. At the limit, `create` is refused."
+        yield from _near(f"{cluster} has", count, MAX_EXPERIMENTS, remedy)
+    for record in live:
+        remedy = "versions. At the limit, `edit` is refused."
+        yield from _near(f"{record.name} has", len(record.versions), MAX_VERSIONS, remedy)
 
 
 def _near(who: str, used: int, limit: int, rest: str) -> Iterator[Concern]:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from switchback import timing
 from switchback.api.blocks import WaitingBlock
 from switchback.api.status import Concern
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.results.by_cluster import RosterSummary
 from switchback.wording import concerns
 from switchback.wording.format import listed, span
@@ -19,41 +19,40 @@ BEHIND_US = 3 * timing.BATCH_INTERVAL_US
 """A node is behind if its watermark is older than this."""
 _PLACED_WITHIN_US = timing.FAILOVER_US
 
-Histories = Mapping[str, History]
+Histories = Mapping[str, ExperimentRecord]
 
 
-def with_overdue(histories: Histories, waiting: Sequence[WaitingBlock], now_us: int) -> list[WaitingBlock]:
+def with_overdue(records: Histories, waiting: Sequence[WaitingBlock], now_us: int) -> list[WaitingBlock]:
     """Every block waits a moment for its seal. A seal that is only just late is no news either."""
 
     def overdue(block: WaitingBlock) -> bool:
-        if (history := histories.get(block.experiment)) is None:
+        if (record := records.get(block.experiment)) is None:
             return False
-        if history.halted_us is not None and block.end_us > history.halted_us:
+        if record.halted_us is not None and block.end_us > record.halted_us:
             return False  # No result rests on it.
-        late_us = now_us - block.end_us - timing.seal_delay_us(history.experiment.block_us)
+        late_us = now_us - block.end_us - timing.seal_delay_us(record.experiment.block_us)
+        late_us -= min((node.lag_us for node in block.waiting_for), default=0)
         return late_us > (timing.SEAL_COMMIT_US if block.waiting_for else BEHIND_US)
 
     def later(block: WaitingBlock) -> int:
         """Nor do those after a halt count as held up."""
-        if (history := histories.get(block.experiment)) is None or history.halted_us is None:
+        if (record := records.get(block.experiment)) is None or record.halted_us is None:
             return block.later
-        return max(0, min(block.later, history.experiment.block_at(history.halted_us) - block.block - 1))
+        return max(0, min(block.later, record.experiment.block_at(record.halted_us) - block.block - 1))
 
     return [replace(block, overdue=overdue(block), later=later(block)) for block in waiting]
 
 
 def of_silence(
-    histories: Histories, waiting: Sequence[WaitingBlock], rosters: Sequence[RosterSummary], now_us: int
+    records: Histories, waiting: Sequence[WaitingBlock], rosters: Sequence[RosterSummary], now_us: int
 ) -> Iterator[Concern]:
     place = attrgetter("end_us", "cluster", "block")
     stuck = sorted((block for block in waiting if block.overdue), key=place)
     stuck_clusters = {block.cluster for block in stuck}
-    running = [
-        (history, _clusters_now(history, now_us)) for history in _in_state(histories, now_us, "running")
-    ]
+    running = [(record, _clusters_now(record, now_us)) for record in _in_state(records, now_us, "running")]
     later: list[Concern] = []
-    for roster in sorted(rosters, key=lambda roster: roster.slowest.watermark_us):
-        covering = [history for history, clusters in running if roster.cluster in clusters]
+    for roster in sorted(rosters, key=lambda roster: roster.slowest.paced_us):
+        covering = [record for record, clusters in running if roster.cluster in clusters]
         if covering and (dead := _of_dead_cluster(roster, covering)):
             yield dead
         elif covering and roster.cluster not in stuck_clusters:
@@ -63,8 +62,8 @@ def of_silence(
     yield from later
 
 
-def _of_dead_cluster(roster: RosterSummary, covering: Sequence[History]) -> Concern | None:
-    node, names = roster.liveliest, sorted(history.name for history in covering)
+def _of_dead_cluster(roster: RosterSummary, covering: Sequence[ExperimentRecord]) -> Concern | None:
+    node, names = roster.liveliest, sorted(record.name for record in covering)
     if not node or node.connected:
         return None
     if not (node.marked or is_dead(node) or node.silent_us > _missing_after_us(covering)):
@@ -76,9 +75,11 @@ def _of_dead_cluster(roster: RosterSummary, covering: Sequence[History]) -> Conc
     return Concern("nodes", text, f"switchback nodes {roster.cluster}", True, names)
 
 
-def _of_slowest(roster: RosterSummary, covering: Sequence[History], now_us: int) -> Iterator[Concern]:
+def _of_slowest(
+    roster: RosterSummary, covering: Sequence[ExperimentRecord], now_us: int
+) -> Iterator[Concern]:
     node, look = roster.slowest, f"switchback nodes {roster.cluster}"
-    if node.marked or (behind_us := now_us - node.watermark_us) <= BEHIND_US:
+    if node.marked or (behind_us := now_us - node.paced_us) <= BEHIND_US:
         return
     if node.silent_us > _missing_after_us(covering):
         text = (
@@ -91,23 +92,23 @@ def _of_slowest(roster: RosterSummary, covering: Sequence[History], now_us: int)
     yield Concern("wait", text + f" Other nodes that are away: {others:,}." * bool(others), look)
 
 
-def _missing_after_us(covering: Sequence[History]) -> int:
-    return max(history.experiment.missing_after_us for history in covering)
+def _missing_after_us(covering: Sequence[ExperimentRecord]) -> int:
+    return max(record.experiment.missing_after_us for record in covering)
 
 
-def of_empty_clusters(histories: Histories, served: set[str], joined: set[str], now_us: int) -> list[Concern]:
+def of_empty_clusters(records: Histories, served: set[str], joined: set[str], now_us: int) -> list[Concern]:
     """A misspelt name shows as a cluster that has no node, and as nodes that no experiment covers."""
     found = []
-    for history in _in_state(histories, now_us, "waiting", "running"):
-        if empty := (_clusters_now(history, now_us) & served) - joined:
-            running = history.state(now_us) == "running"
+    for record in _in_state(records, now_us, "waiting", "running"):
+        if empty := (_clusters_now(record, now_us) & served) - joined:
+            running = record.state(now_us) == "running"
             state = "is running" if running else "has not started"
             text = (
-                f"{history.name} {state}, and has no node in {listed(empty)}. Start the nodes, or correct "
+                f"{record.name} {state}, and has no node in {listed(empty)}. Start the nodes, or correct "
                 "the cluster's name with `switchback edit`."
             )
-            found.append(Concern("nodes", text, urgent=running, experiments=[history.name]))
-    if found and (uncovered := joined.difference(*(history.clusters() for history in histories.values()))):
+            found.append(Concern("nodes", text, urgent=running, experiments=[record.name]))
+    if found and (uncovered := joined.difference(*(record.clusters() for record in records.values()))):
         text = (
             f"No experiment covers the nodes in {listed(uncovered)}. "
             "Compare the name in connect() or --cluster with the experiment file."
@@ -116,25 +117,25 @@ def of_empty_clusters(histories: Histories, served: set[str], joined: set[str], 
     return found
 
 
-def of_unserved(histories: Histories, unserved: set[str], now_us: int | None) -> Iterator[Concern]:
+def of_unserved(records: Histories, unserved: set[str], now_us: int | None) -> Iterator[Concern]:
     """A cluster gets its owner a moment after the first experiment names it."""
-    versions = (version for history in histories.values() for version in history.versions)
+    versions = (version for record in records.values() for version in record.versions)
     settled = (v for v in versions if now_us is None or now_us - v.created_us > _PLACED_WITHIN_US)
     if lacking := unserved and unserved & {cluster for v in settled for cluster in v.experiment.weights}:
         text = f"No working owner answered for {listed(lacking)}, so their nodes and blocks are not shown."
-        names = sorted(name for name, history in histories.items() if lacking & history.clusters())
+        names = sorted(name for name, record in records.items() if lacking & record.clusters())
         yield Concern("install", text, urgent=True, experiments=names)
 
 
-def wanted_clusters(histories: Histories, now_us: int) -> set[str]:
+def wanted_clusters(records: Histories, now_us: int) -> set[str]:
     """Those of the experiments that run or are to come."""
-    coming = _in_state(histories, now_us, "waiting", "running")
-    return {cluster for history in coming for cluster in _clusters_now(history, now_us)}
+    coming = _in_state(records, now_us, "waiting", "running")
+    return {cluster for record in coming for cluster in _clusters_now(record, now_us)}
 
 
-def _in_state(histories: Histories, now_us: int, *states: str) -> list[History]:
-    return [history for history in histories.values() if history.state(now_us) in states]
+def _in_state(records: Histories, now_us: int, *states: str) -> list[ExperimentRecord]:
+    return [record for record in records.values() if record.state(now_us) in states]
 
 
-def _clusters_now(history: History, now_us: int) -> set[str]:
-    return set(history.clusters_at(max(0, history.experiment.block_at(now_us))))
+def _clusters_now(record: ExperimentRecord, now_us: int) -> set[str]:
+    return set(record.clusters_at(max(0, record.experiment.block_at(now_us))))

@@ -34,11 +34,12 @@ from switchback.segments.replicated.https import ROOT
 from switchback.segments.replicated.local import reserve_bytes
 from switchback.server.catalog.credentials import Denial
 from switchback.server.core import Core
+from switchback.server.halting.halt_status import HaltStatus, halt_status_of, is_leased
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.traffic import traffic_of
 from switchback.server.ingest.views import ShardView
 from switchback.server.placement.heartbeat import Member
-from switchback.server.results.blindness import Sight, sights_of
+from switchback.server.results.blindness import WatchHealth, watch_healths_of
 from switchback.server.results.by_cluster import (
     NAMED_STREAMS,
     RosterSummary,
@@ -50,8 +51,7 @@ from switchback.server.results.by_cluster import (
 )
 from switchback.server.results.cluster_check import check_shard, one_check
 from switchback.server.results.outliving import outliving
-from switchback.server.results.reach import Reach, is_leased, reach_of
-from switchback.wire.vouch import CacheQuestion
+from switchback.wire.vouch import CacheQuestion, Sharing
 
 T = TypeVar("T")
 
@@ -63,6 +63,12 @@ QUICK_PATIENCE_S = 0.75
 _SHARED_FOR_S = 1.0
 _STRETCH_STREAMS = 2000
 """Reported on between two turns of the event loop. A busy owner's turns are long, so it takes few."""
+
+
+class SharedTarget(msgspec.Struct, frozen=True):
+    cluster: str
+    name: str
+    sharing: Sharing
 
 
 class SelfReport(msgspec.Struct, frozen=True):
@@ -79,9 +85,10 @@ class SelfReport(msgspec.Struct, frozen=True):
     """For raw measurements."""
     next_shards: list[str] = []
     """For each of its shards that is not a cluster's last, the one whose range comes next."""
-    sights: list[Sight] = []
-    reaches: list[Reach] = []
+    watch_healths: list[WatchHealth] = msgspec.field(default=[], name="sights")
+    halt_statuses: list[HaltStatus] = msgspec.field(default=[], name="reaches")
     denials: list[Denial] = []
+    shared_targets: list[SharedTarget] = []
 
 
 def served_clusters(reports: Sequence[SelfReport]) -> set[str]:
@@ -111,23 +118,25 @@ class LocalShards:
             request.rules,
             request.candidates,
             may_evict=request.may_evict,
+            queries=request.queries,
         )
         return await check_shard(self._shard(name), question)
 
     async def report(self, explained: str = "") -> SelfReport:
         """`explained` names a stop, for which it says why each stream owes no receipt."""
         shards, waiting, streams, load = [], list[WaitingBlock](), 0, 0.0
-        traffic, sights, reaches = list[Traffic](), list[Sight](), list[Reach]()
+        traffic, watch_healths, halt_statuses = list[Traffic](), list[WatchHealth](), list[HaltStatus]()
         rosters, caches, next_shards = list[RosterSummary](), list[CacheTrouble](), list[str]()
         stretch, now = 0, self._core.time.now()
         catalog = self._core.catalog
-        halts = [each for each in catalog.histories.values() if now and is_leased(each, now.low_us)]
+        halts = [each for each in catalog.records.values() if now and is_leased(each, now.low_us)]
         pauses = [
-            (history, pause)
-            for name, history in catalog.histories.items()
-            for pause in (*history.open_pauses, *catalog.unstored_pauses(name))
-            if not history.loss and is_leased(history, now.low_us if now else 0, pause)
+            (record, pause)
+            for name, record in catalog.records.items()
+            for pause in (*record.open_pauses, *catalog.unstored_pauses(name))
+            if not record.loss and is_leased(record, now.low_us if now else 0, pause)
         ]
+        shared: list[SharedTarget] = []
         for name, shard in sorted(self._core.shards.items()):
             with contextlib.suppress(UnavailableError):
                 view = shard.view()
@@ -136,8 +145,13 @@ class LocalShards:
                 waiting += _first_waiting(view)
                 rosters += [_roster_summary(view)] if view.streams else []
                 caches += shard.cache_troubles()
-                sights += sights_of(shard)
-                reaches.append(reach_of(shard, halts, pauses, explained))
+                shared += (
+                    SharedTarget(view.cluster, name, each.state.sharing)
+                    for name, each in shard.state.targets.known.items()
+                    if each.state and each.state.sharing and each.retired_us is None
+                )
+                watch_healths += watch_healths_of(shard)
+                halt_statuses.append(halt_status_of(shard, halts, pauses, explained))
                 traffic.append(
                     traffic_of(view.cluster, [each.meter for each in shard.senders.by_stream.values()])
                 )
@@ -175,7 +189,13 @@ class LocalShards:
             server, waiting, rosters, caches, faults, traffic, device, room_bytes, next_shards
         )
         denials = self._core.denials()
-        return msgspec.structs.replace(report, sights=sights, reaches=reaches, denials=denials)
+        return msgspec.structs.replace(
+            report,
+            watch_healths=watch_healths,
+            halt_statuses=halt_statuses,
+            denials=denials,
+            shared_targets=shared,
+        )
 
     def _shard(self, name: str) -> OwnedShard:
         if name not in self._core.shards:
@@ -269,9 +289,10 @@ class Owners:
             own.device,
             own.room_bytes,
             [shard for part in parts for shard in part.next_shards],
-            sights=[sight for part in parts for sight in part.sights],
-            reaches=[reach for part in parts for reach in part.reaches],
+            watch_healths=[watch_health for part in parts for watch_health in part.watch_healths],
+            halt_statuses=[halt_status for part in parts for halt_status in part.halt_statuses],
             denials=[denial for part in parts for denial in part.denials],
+            shared_targets=[target for part in parts for target in part.shared_targets],
         )
 
     async def reports(self, quick: bool = False, explained: str = "") -> list[SelfReport]:
@@ -390,7 +411,7 @@ def awaited(view: ShardView, streams: list[str]) -> list[Node]:
 def _roster_summary(view: ShardView) -> RosterSummary:
     nodes = view.streams
     away = sorted((node for node in nodes if not node.connected), key=lambda node: -node.silent_us)
-    slowest, longest_away = min(nodes, key=attrgetter("watermark_us")), away[:NAMED_STREAMS]
+    slowest, longest_away = min(nodes, key=attrgetter("paced_us")), away[:NAMED_STREAMS]
     return RosterSummary(view.cluster, len(view.streams), len(away), longest_away, slowest, liveliest(nodes))
 
 

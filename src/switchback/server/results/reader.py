@@ -24,8 +24,9 @@ from switchback.log.chain import Head
 from switchback.log.parts import get_whole
 from switchback.log.reports import read_link
 from switchback.metadata.store import MetaStore
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.store import Ref, SegmentStore
+from switchback.server.results.excerpts import Excerpts
 from switchback.server.results.follower import Follower
 from switchback.server.results.outliving import outliving
 from switchback.server.results.room import require_room
@@ -150,11 +151,12 @@ class Reader:
         store: SegmentStore,
         is_recent: Callable[[str], bool] = lambda _: False,
         is_dealt: Callable[[str], bool] = lambda _: False,
+        excerpts: Excerpts | None = None,
     ) -> None:
         """It keeps the panel of each recent experiment that is dealt to it, and adds only new seals."""
         self._is_recent, self._is_dealt = is_recent, is_dealt
         self.store = store
-        self.follower = Follower(meta, store)
+        self.follower = Follower(meta, store, excerpts, is_dealt)
         self.summaries = self.follower.summaries
         self._cached: dict[str, _Cached] = {}
         """The least recently used is first."""
@@ -173,23 +175,25 @@ class Reader:
 
     async def analyze(
         self,
-        history: History,
-        analysis: Callable[[Panel, History, *More], T],
+        record: ExperimentRecord,
+        analysis: Callable[[Panel, ExperimentRecord, *More], T],
         *more: *More,
         keep: bool = True,
     ) -> T:
         """The work outlives a caller that gives up, so a retry finds it done, unless it is not to `keep`."""
-        seals = await self.seals(history.name, history.clusters(), asked=True)
-        if (known := self._known_answer(history, analysis, more, seals)) is not None:
+        seals = await self.seals(record.name, record.clusters(), asked=True)
+        if (known := self._known_answer(record, analysis, more, seals)) is not None:
             return known
-        return await outliving(self._analyze(history, analysis, more, seals, keep))
+        return await outliving(self._analyze(record, analysis, more, seals, keep))
 
-    async def remembered(self, history: History, find: Callable[[History], Awaitable[T]]) -> T:
+    async def remembered(
+        self, record: ExperimentRecord, find: Callable[[ExperimentRecord], Awaitable[T]]
+    ) -> T:
         """What `find` makes of the seals. It is asked again only once they or the history have changed."""
-        seals = await self.seals(history.name, history.clusters())
-        if (found := self._known_answer(history, cast(Callable[..., T], find), (), seals)) is None:
-            found = await find(history)
-            self._cache_of(history.name).answers[find] = self._input_of(find, history, (), seals), found
+        seals = await self.seals(record.name, record.clusters())
+        if (found := self._known_answer(record, cast(Callable[..., T], find), (), seals)) is None:
+            found = await find(record)
+            self._cache_of(record.name).answers[find] = self._input_of(find, record, (), seals), found
         return found
 
     async def lines_at(self, refs: list[Ref]) -> AsyncIterator[Lines]:
@@ -236,67 +240,69 @@ class Reader:
         return _Stored(index, chunks, late, notes_at)
 
     def _known_answer(
-        self, history: History, analysis: Callable[..., T], more: tuple[object, ...], seals: Seals
+        self, record: ExperimentRecord, analysis: Callable[..., T], more: tuple[object, ...], seals: Seals
     ) -> T | None:
-        known = self._cache_of(history.name).answers.get(analysis)
-        return known[1] if known and known[0] == self._input_of(analysis, history, more, seals) else None
+        known = self._cache_of(record.name).answers.get(analysis)
+        return known[1] if known and known[0] == self._input_of(analysis, record, more, seals) else None
 
-    def _input_of(self, analysis: object, history: History, more: tuple[object, ...], seals: Seals) -> object:
+    def _input_of(
+        self, analysis: object, record: ExperimentRecord, more: tuple[object, ...], seals: Seals
+    ) -> object:
         """Results rest only on the pairs that are sealed everywhere, so most new seals do not outdate them.
 
         Another log may have as many pairs, but its summaries begin with another chunk.
         """
         recent = seals.recent
         if analysis is not results or not seals.chunks:
-            return history, more, recent.index, recent.lines, recent.notes
-        end = sealed_everywhere(history, lambda cluster, _: seals.sealed_until(cluster))
-        told = msgspec.structs.replace(history.public(), horizon=history.blocks)
+            return record, more, recent.index, recent.lines, recent.notes
+        end = sealed_everywhere(record, lambda cluster, _: seals.sealed_until(cluster))
+        told = msgspec.structs.replace(record.public(), horizon=record.blocks)
         return told, more, end, seals.late, seals.chunks[0], self.follower.restarts
 
     async def _analyze(
         self,
-        history: History,
+        record: ExperimentRecord,
         analysis: Callable[..., T],
         more: tuple[object, ...],
         seals: Seals,
         keep: bool,
     ) -> T:
-        cached, clusters = self._cache_of(history.name), history.clusters()
+        cached, clusters = self._cache_of(record.name), record.clusters()
         count = len(clusters) * max(seals.recent.sealed_until.values(), default=0)
-        small = (count + _METRIC_SERIES) * len(history.experiment.metrics) <= SMALL_SERIES
+        small = (count + _METRIC_SERIES) * len(record.experiment.metrics) <= SMALL_SERIES
         lane = self._small if small else self._large
         waits = cached.turn.locked() or lane.turns.locked()
         async with cached.turn, contextlib.AsyncExitStack() as turns:
-            if (known := self._known_answer(history, analysis, more, seals)) is not None:
+            if (known := self._known_answer(record, analysis, more, seals)) is not None:
                 return known  # It waited for just this answer, and need not wait for other experiments'.
             await turns.enter_async_context(lane.turns)
             if waits:
-                seals = await self.seals(history.name, clusters, asked=True)
-            if (known := self._known_answer(history, analysis, more, seals)) is not None:
+                seals = await self.seals(record.name, clusters, asked=True)
+            if (known := self._known_answer(record, analysis, more, seals)) is not None:
                 return known
             self._make_room(cached)
             if not small:
-                require_room(history, count, cached.panel)
-            panel, recent = await self._panel(history, cached, seals, lane), seals.recent.builder.build()
+                require_room(record, count, cached.panel)
+            panel, recent = await self._panel(record, cached, seals, lane), seals.recent.builder.build()
 
             def with_recent() -> T:
                 panel.set_late(seals.late)
                 panel.merge(recent)
                 try:
-                    return analysis(panel, history, *more)
+                    return analysis(panel, record, *more)
                 finally:
                     panel.remove(recent)
 
             answer = await lane.run(with_recent)
             if keep:
-                cached.answers[analysis] = self._input_of(analysis, history, more, seals), answer
+                cached.answers[analysis] = self._input_of(analysis, record, more, seals), answer
             return answer
 
-    async def _panel(self, history: History, cached: _Cached, seals: Seals, lane: _Lane) -> Panel:
+    async def _panel(self, record: ExperimentRecord, cached: _Cached, seals: Seals, lane: _Lane) -> Panel:
         """With the stored chunks, and no more."""
         if cached.panel is None or seals.chunks[: len(cached.merged)] != cached.merged:
             blocks = max(seals.recent.sealed_until.values(), default=0)
-            cached.panel, cached.merged = Panel(sorted(history.clusters()), blocks), []
+            cached.panel, cached.merged = Panel(sorted(record.clusters()), blocks), []
         panel, merged = cached.panel, cached.merged
 
         async def fetch(chunk: Chunk) -> tuple[Chunk, bytes]:

@@ -8,7 +8,7 @@ from switchback.api.blocks import WaitingBlock
 from switchback.api.status import Concern, ExperimentStatus, Status
 from switchback.ledger.targets import CacheTrouble
 from switchback.schedule.forecast import DiskForecast
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.results import nodes
@@ -62,21 +62,26 @@ def status_of(
     notes = [concern for concern in (*pauses, *of_caches) if not concern.urgent]
     experiments, of_nodes = [], []
     if now_us is not None:
-        histories = catalog.histories
-        waiting = nodes.with_overdue(histories, waiting, now_us)
-        notes[:0] = nodes.of_empty_clusters(histories, served, {roster.cluster for roster in rosters}, now_us)
+        records = catalog.records
+        waiting = nodes.with_overdue(records, waiting, now_us)
+        notes[:0] = nodes.of_empty_clusters(records, served, {roster.cluster for roster in rosters}, now_us)
         experiments = [
             _experiment(one, waiting, now_us, receipts_of(catalog, one, reports, now_us))
-            for one in histories.values()
+            for one in records.values()
         ]
         denials = lasting([denial for report in reports for denial in report.denials])
         denied = {denial.cluster for denial in denials}  # Their nodes are not silent, and must not be marked.
         blocks = [block for block in waiting if block.cluster not in denied]
-        sights = (sight for report in reports for sight in report.sights if sight.cluster in served)
+        watch_healths = (
+            watch_health
+            for report in reports
+            for watch_health in report.watch_healths
+            if watch_health.cluster in served
+        )
         of_nodes = [
             *of_denials(denials, catalog),
-            *nodes.of_silence(histories, blocks, [r for r in rosters if r.cluster not in denied], now_us),
-            *of_blindness(sights, histories, now_us),
+            *nodes.of_silence(records, blocks, [r for r in rosters if r.cluster not in denied], now_us),
+            *of_blindness(watch_healths, records, now_us),
         ]
     attention = [*concerns.of_servers(servers), *from_seals, *problems, *of_nodes, *notes]
     return Status(
@@ -98,16 +103,16 @@ def of_working_servers(reports: Sequence[SelfReport]) -> list[SelfReport]:
 
 
 def _experiment(
-    history: History, waiting: list[WaitingBlock], now_us: int, receipts: str
+    record: ExperimentRecord, waiting: list[WaitingBlock], now_us: int, receipts: str
 ) -> ExperimentStatus:
-    summary, clusters = Summary.of(history, now_us), history.clusters()
-    phase = states.phase_of(summary, all(block.experiment != history.name for block in waiting))
+    summary, clusters = Summary.of(record, now_us), record.clusters()
+    phase = states.phase_of(summary, all(block.experiment != record.name for block in waiting))
     return ExperimentStatus(
-        name=history.name,
+        name=record.name,
         state=summary.state,
         clusters=len(clusters),
-        blocks=history.blocks,
-        ended_blocks=max(0, min(history.blocks, history.experiment.block_at(now_us))),
+        blocks=record.blocks,
+        ended_blocks=max(0, min(record.blocks, record.experiment.block_at(now_us))),
         phase=phase,
         progress=states.progress(summary, phase),
         receipts=receipts,
@@ -122,7 +127,7 @@ def _problems(catalog: Catalog, reports: Sequence[SelfReport], served: set[str])
     all_known = of_working_servers(reports) and not any(report.server.busy for report in reports)
     if all_known:
         now = catalog.now()
-        yield from nodes.of_unserved(catalog.histories, catalog.clusters() - served, now and now.middle_us)
+        yield from nodes.of_unserved(catalog.records, catalog.clusters() - served, now and now.middle_us)
     for report in reports:
         if (server := report.server).storage and server.storage.full:
             text = (
@@ -132,7 +137,7 @@ def _problems(catalog: Catalog, reports: Sequence[SelfReport], served: set[str])
             yield Concern("install", text, "switchback retention DURATION", urgent=True)
     for report in of_working_servers(reports):
         yield from (Concern("install", fault, urgent=True) for fault in report.faults)
-        for reach in report.reaches:
+        for reach in report.halt_statuses:
             for text in reach.driver_troubles:
                 yield Concern("cache", text, "", True, _under_way_on(catalog, reach.cluster))
 
@@ -142,9 +147,9 @@ def _under_way_on(catalog: Catalog, cluster: str) -> list[str]:
     now = catalog.now()
     return [
         name
-        for name, history in catalog.histories.items()
-        if history.state(now.middle_us if now else 0) in ("waiting", "running")
-        and any(cluster in version.experiment.weights for version in history.versions)
+        for name, record in catalog.records.items()
+        if record.state(now.middle_us if now else 0) in ("waiting", "running")
+        and any(cluster in version.experiment.weights for version in record.versions)
     ]
 
 

@@ -17,6 +17,7 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
+from switchback import formats
 from switchback.analysis.inputs import panel_parts
 from switchback.ledger.seal import Outlasting, Seal
 from switchback.log.parts import get_whole, put_whole
@@ -26,7 +27,7 @@ from switchback.wire.frames import decode
 
 T = TypeVar("T")
 
-FORMAT = 5
+FORMAT = formats.SUMMARIES
 SUMMARIES = f"summaries/{FORMAT}.{panel_parts.FORMAT}"
 INDEX_CHUNKS = 64
 

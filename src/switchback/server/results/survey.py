@@ -12,7 +12,7 @@ from switchback.api.status import JUMP_US, Concern, Jump, ServerStatus, Status
 from switchback.clock import SECOND_US
 from switchback.errors import SwitchbackError
 from switchback.schedule.durations import format_duration
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.schedule.views import Summary
 from switchback.segments.layout import Layout
 from switchback.server.catalog.catalog import Catalog
@@ -64,7 +64,11 @@ class Survey:
         self._membership = membership
 
     async def look(
-        self, judged: Sequence[History], watched: Sequence[History], scope: Scope, quick: bool = False
+        self,
+        judged: Sequence[ExperimentRecord],
+        watched: Sequence[ExperimentRecord],
+        scope: Scope,
+        quick: bool = False,
     ) -> Look:
         """With the verdicts of `judged`, and the latest seals of those of `watched` that are recent.
 
@@ -89,7 +93,7 @@ class Survey:
                 *of_absent_members(etcd_problems.keys() - {report.server.name for report in reports}),
             ]
         disk = None if quick else self._forecaster.as_it_stands(reports)
-        hidden = self._catalog.histories.keys() - catalog.histories.keys()
+        hidden = self._catalog.records.keys() - catalog.records.keys()
         reports = [report_within(report, scope, hidden) for report in reports]
         status = status_of(catalog, reports, disk, found)
         can_bear = tolerance_now(status.servers, etcd_problems, self._membership.assignment.homes)
@@ -102,24 +106,24 @@ class Survey:
                 return await self._etcd_problems()
         return {}
 
-    async def _of_seals(self, history: History, patience_s: float) -> list[Concern]:
+    async def _of_seals(self, record: ExperimentRecord, patience_s: float) -> list[Concern]:
         """What could not be looked at is never passed off as well."""
         try:
             async with asyncio.timeout(patience_s):
-                return await self._findings.exclusions(history)
+                return await self._findings.exclusions(record)
         except TimeoutError:
-            text, urgent = f"The latest seals of {history.name} are still being read.", False
+            text, urgent = f"The latest seals of {record.name} are still being read.", False
         except SwitchbackError as error:
-            text, urgent = f"This server cannot read the results of {history.name}. {error}", True
-        return [Concern("install", text, "", urgent, [history.name])]
+            text, urgent = f"This server cannot read the results of {record.name}. {error}", True
+        return [Concern("install", text, "", urgent, [record.name])]
 
-    def _of_verdicts(self, judged: Sequence[History], briefs: Mapping[str, Brief]) -> list[Concern]:
+    def _of_verdicts(self, judged: Sequence[ExperimentRecord], briefs: Mapping[str, Brief]) -> list[Concern]:
         """Those with the command to halt come first, since their harm goes on."""
         found = []
-        for history in recent(self._catalog, judged):
+        for record in recent(self._catalog, judged):
             summary, brief = (
-                Summary.of(history, self._catalog.known_now().middle_us),
-                briefs.get(history.name),
+                Summary.of(record, self._catalog.known_now().middle_us),
+                briefs.get(record.name),
             )
             phase = states.phase_of(summary, bool(brief and brief.all_sealed))
             verdict, headline = (brief.verdict, brief.headline) if brief else (None, "")
@@ -128,14 +132,14 @@ class Survey:
         return sorted(found, key=lambda concern: not concern.command.startswith("switchback halt"))
 
 
-def recent(catalog: Catalog, among: Iterable[History] | None = None) -> list[History]:
+def recent(catalog: Catalog, among: Iterable[ExperimentRecord] | None = None) -> list[ExperimentRecord]:
     """The experiments that have begun, and did not end long ago."""
     if (now := catalog.now()) is None:
         return []
     return [
-        history
-        for history in (catalog.histories.values() if among is None else among)
-        if history.experiment.start_us <= now.middle_us < (history.halted_us or history.end_us) + RECENT_US
+        record
+        for record in (catalog.records.values() if among is None else among)
+        if record.experiment.start_us <= now.middle_us < (record.halted_us or record.end_us) + RECENT_US
     ]
 
 

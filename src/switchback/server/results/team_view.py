@@ -23,10 +23,10 @@ def report_within(report: SelfReport, scope: Scope, hidden: Collection[str] = ()
         waiting=[each for each in report.waiting if covers(each.cluster)],
         rosters=[each for each in report.rosters if covers(each.cluster)],
         caches=[each for each in report.caches if covers(each.cluster)],
-        sights=[each for each in report.sights if covers(each.cluster)],
-        reaches=[
+        watch_healths=[each for each in report.watch_healths if covers(each.cluster)],
+        halt_statuses=[
             replace(each, unconfirmed=[one for one in each.unconfirmed if one.experiment not in hidden])
-            for each in report.reaches
+            for each in report.halt_statuses
             if covers(each.cluster)
         ],
         denials=[each for each in report.denials if covers(each.cluster)],

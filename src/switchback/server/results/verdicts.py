@@ -10,9 +10,10 @@ from switchback.analysis.inputs.neighbours import overlapping
 from switchback.analysis.report import Results
 from switchback.analysis.results import sealed_everywhere
 from switchback.analysis.verdicts.halting_verdict import halting_verdict
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.scope import Scope
+from switchback.server.halting.events import values_of
 from switchback.server.results.briefs import Basis, Judged
 from switchback.server.results.reader import Reader
 
@@ -20,32 +21,32 @@ RELEASE = version("switchback-fleet")
 """Part of every basis, since the next release may judge the same seals otherwise, or halt on them."""
 
 
-async def basis_of(history: History, reader: Reader) -> Basis:
-    recent = (await reader.follower.snapshot(history.name, history.clusters())).recent
-    end = sealed_everywhere(history, lambda cluster, _: recent.sealed_until.get(cluster, 0))
-    key = f"{len(history.versions)} {history.halted_us} {end} {recent.late}" + " aside" * len(
-        history.set_asides
-    )
-    key += " gap" * len(history.gaps)
+async def basis_of(record: ExperimentRecord, reader: Reader) -> Basis:
+    record = record.tested
+    recent = (await reader.follower.snapshot(record.name, record.clusters())).recent
+    end = sealed_everywhere(record, lambda cluster, _: recent.sealed_until.get(cluster, 0))
+    key = f"{len(record.versions)} {record.halted_us} {end} {recent.late}" + " aside" * len(record.set_asides)
+    key += " gap" * len(record.gaps)
     if told := [
-        (str(one), one.clusters, one.from_us, one.until_us, one.suspect) for one in history.suspensions
+        (str(one), one.clusters, one.from_us, one.until_us, one.suspect) for one in record.suspensions
     ]:
         key += " suspended " + blake3(msgspec.json.encode(told)).hexdigest(8)
-    if history.pauses:
-        key += " paused " + blake3(msgspec.json.encode(history.pauses)).hexdigest(8)
-    return Basis(f"{key} {RELEASE}", bool(recent.sealed_until), end == history.blocks)
+    if record.pauses:
+        key += " paused " + blake3(msgspec.json.encode(record.pauses)).hexdigest(8)
+    return Basis(f"{key} {RELEASE}", bool(recent.sealed_until), end == record.blocks)
 
 
 def beside(
-    history: History, catalog: Catalog, scopes: Iterable[Scope]
-) -> tuple[tuple[History, ...], frozenset[str]]:
+    record: ExperimentRecord, catalog: Catalog, scopes: Iterable[Scope]
+) -> tuple[tuple[ExperimentRecord, ...], frozenset[str]]:
     """The experiments that its verdict allows for, whoever asks, and the names that a reader may not see."""
-    others = overlapping(history, catalog.histories.values())
-    teams = {scope for scope in scopes if not scope.is_whole and scope.covers_all(history.named_clusters())}
+    others = overlapping(record.tested, catalog.records.values())
+    teams = {scope for scope in scopes if not scope.is_whole and scope.covers_all(record.named_clusters())}
     return others, frozenset(
         each.name for each in others if not all(team.covers_all(each.named_clusters()) for team in teams)
     )
 
 
 def judged(found: Results) -> Judged:
-    return Judged(found.verdict, found.headline, halting_verdict(found))
+    end_block = found.seals.last_block + 1 if found.seals else 0
+    return Judged(found.verdict, found.headline, halting_verdict(found), values_of(found), end_block)

@@ -20,7 +20,7 @@ from switchback.ledger.merge import SealPart, merge
 from switchback.ledger.migration import ready_for
 from switchback.ledger.records import Deliver, Open, PartClosed, Sealed, Withdraw
 from switchback.ledger.refold import Refold
-from switchback.ledger.seal import Doubt, Seal
+from switchback.ledger.seal import Seal, UnconfirmedSpan
 from switchback.ledger.shards import END, FIRST, shard_name
 from switchback.log.chain import Head, read_chapter, read_since
 from switchback.log.expiry import Stretch
@@ -29,7 +29,7 @@ from switchback.schedule.plan import BlockPlan
 from switchback.segments.store import SegmentStore
 from switchback.server.scans.scan import Scan, late_notes, published_seals, replay_since, unexpired
 
-_Doubts = dict[tuple[str, int], tuple[Doubt, ...]]
+_Doubts = dict[tuple[str, int], tuple[UnconfirmedSpan, ...]]
 """By block."""
 
 
@@ -87,7 +87,7 @@ async def audit(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
 
 def _between_gaps(scan: Scan) -> Iterator[Scan]:
     """In a gap lies a checkpoint that does not follow from the steps before it, so no replay crosses it."""
-    ends = [scan.first_block, *(end for _, end in scan.history.gaps_in(scan.cluster))]
+    ends = [scan.first_block, *(end for _, end in scan.record.gaps_in(scan.cluster))]
     for first, blocks in groupby(sorted(scan.digests), lambda block: max(e for e in ends if e <= block)):
         yield msgspec.structs.replace(scan, first_block=first, digests={b: scan.digests[b] for b in blocks})
 
@@ -103,11 +103,11 @@ async def _unreadable_late(
     if not notes:
         return
     last_us, block = max(notes)
-    since_us = min(min(notes)[0], scan.history.experiment.start_of(max(whole) + 1))
+    since_us = min(min(notes)[0], scan.record.experiment.start_of(max(whole) + 1))
     try:
         for stretch in (each for each in stretches if since_us <= each.until_us and each.since_us <= last_us):
             _, steps = await read_since(
-                store, stretch.head, max(since_us, stretch.since_us), scan.history.name
+                store, stretch.head, max(since_us, stretch.since_us), scan.record.name
             )
             async for step in steps:
                 if step.at_us >= last_us:
@@ -121,9 +121,9 @@ def _scheduled_plans(scan: Scan) -> dict[int, BlockPlan]:
 
     A halt that commits late can end its experiment before a block that a shard has opened meanwhile.
     """
-    last = min(max(scan.digests, default=-1), scan.history.horizon - 1)
-    history = msgspec.structs.replace(scan.history, halted_us=None)
-    plans = Schedule(history).plans(scan.cluster, scan.first_block, history.experiment.start_of(last))
+    last = min(max(scan.digests, default=-1), scan.record.horizon - 1)
+    record = msgspec.structs.replace(scan.record, halted_us=None)
+    plans = Schedule(record).plans(scan.cluster, scan.first_block, record.experiment.start_of(last))
     return {plan.block: plan for plan in plans or ()}
 
 
@@ -131,7 +131,7 @@ def _as_planned(scan: Scan, seal: Seal, plan: BlockPlan | None) -> BlockPlan | N
     """The releases before format 3 gave a ratio of series no marker."""
     if plan is None or seal.format > 2 or plan.metrics == seal.plan.metrics:
         return plan
-    markers = {rule.unmatched for rule in scan.history.version_at(plan.block).experiment.series_rules}
+    markers = {rule.unmatched for rule in scan.record.version_at(plan.block).experiment.series_rules}
     return msgspec.structs.replace(plan, metrics=tuple(name for name in plan.metrics if name not in markers))
 
 
@@ -161,7 +161,7 @@ async def _replay(store: SegmentStore, scan: Scan, head: Head, doubts: _Doubts) 
     blocks = set(scan.digests)
     if checkpoint and not (await read_chapter(store, checkpoint)).segments:
         # A log that was restored past a lost chapter lacks the first rows of the blocks that were open.
-        blocks -= {plan.block for plan in ledger.state.unsealed() if plan.experiment == scan.history.name}
+        blocks -= {plan.block for plan in ledger.state.unsealed() if plan.experiment == scan.record.name}
     refolds: dict[tuple[str, int], Refold] = {}
     async for step in steps:
         ledger = ready_for(ledger, step)
@@ -177,7 +177,7 @@ async def _replay(store: SegmentStore, scan: Scan, head: Head, doubts: _Doubts) 
                     if refold := refolds.pop((record.experiment, record.block), None):
                         ledger.apply(refold.finish())
                     part = _apply_closing(ledger, record)
-                    if part and record.experiment == scan.history.name and record.block in blocks:
+                    if part and record.experiment == scan.record.name and record.block in blocks:
                         yield _Closed(part, step.at_us, record.digest if isinstance(record, Sealed) else "")
                 elif not isinstance(record, Withdraw):
                     ledger.apply(record)

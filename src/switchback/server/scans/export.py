@@ -95,7 +95,7 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
     late_in = await late_by_shard(store, scan)
 
     unsealed_us = [*scan.lost_spans_us, (others_open_us, sys.maxsize)]
-    rows = RawRows(scan.history, scan.cluster, plans, unsealed_us)
+    rows = RawRows(scan.record, scan.cluster, plans, unsealed_us)
     raw = _ParquetStream("raw", rows.schema, **rows.parquet_options)
     late = 0
     for start, some in stretches.items() if plans else ():
@@ -113,8 +113,8 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
             f"but its reports say {counted:,} and {late:,}. Run `switchback audit`."
         )
     for lost_plans, restored_us in _losses_of(scan):
-        others_us = Counter(unsealed_us) - Counter(scan.history.lost_spans_us(scan.cluster))
-        lost = LostRows(scan.history, scan.cluster, lost_plans, list(others_us))
+        others_us = Counter(unsealed_us) - Counter(scan.record.lost_spans_us(scan.cluster))
+        lost = LostRows(scan.record, scan.cluster, lost_plans, list(others_us))
         since_us = lost_plans[min(lost_plans)].start_us
         async for problem in _gather_lost(store, scan, lost, since_us, restored_us):
             unread = unread or problem
@@ -134,7 +134,7 @@ async def export(store: SegmentStore, scan: Scan) -> AsyncIterator[Event]:
         blocks += 1
         seals.append(seal)
         if len(seals) == _SEALS_A_GROUP or blocks == len(scan.digests):
-            for chunk in sealed.write(sealed_table(seals, late_by_block, whole, scan.history)):
+            for chunk in sealed.write(sealed_table(seals, late_by_block, whole, scan.record)):
                 yield chunk
             seals = []
     for chunk in sealed.close():
@@ -147,7 +147,7 @@ async def _others_open_us(store: SegmentStore, scan: Scan) -> int:
     for head in scan.others.values():
         await read_tail(store, head)
     plans = await open_plans(store, scan.cluster, scan.head, await read_tail(store, scan.head))
-    return min((p.start_us for p in plans if p.experiment != scan.history.name), default=sys.maxsize)
+    return min((p.start_us for p in plans if p.experiment != scan.record.name), default=sys.maxsize)
 
 
 async def _without_lost_ends(store: SegmentStore, scan: Scan) -> tuple[Scan, int]:
@@ -160,7 +160,7 @@ async def _without_lost_ends(store: SegmentStore, scan: Scan) -> tuple[Scan, int
             ledger = await read_ledger(store, scan.cluster, head.checkpoint)
             steps = (await read_chapter(store, head.checkpoint)).segments if head.checkpoint else []
             heads[start] = replace(head, tail=steps[-1] if steps else None)
-            first_cut = min(first_cut, first_open(ledger, scan.history.name))
+            first_cut = min(first_cut, first_open(ledger, scan.record.name))
     return replace(scan, head=heads.pop(FIRST), others=heads), first_cut
 
 
@@ -173,7 +173,7 @@ async def _gather(
     late: int,
 ) -> AsyncIterator[None]:
     """Feed one shard's log to `rows`, and pause whenever they should be taken."""
-    name, since_us, last_block = scan.history.name, scan.history.experiment.start_of(min(blocks)), max(blocks)
+    name, since_us, last_block = scan.record.name, scan.record.experiment.start_of(min(blocks)), max(blocks)
     for stretch in (each for each in stretches if each.until_us >= since_us):
         _, ledger, steps = await replay_since(store, scan, stretch.head, max(since_us, stretch.since_us))
         state = ledger.state
@@ -182,7 +182,7 @@ async def _gather(
         rows.sealed, log_format = first_open(ledger, name) - 1, state.format
         known = state.sealed.spans.get(name)
         rows.repeated = range(0)
-        if scan.history.repeated_from_us is not None:
+        if scan.record.repeated_from_us is not None:
             rows.forget_sealed_after(known[-1].end_us if known else 0)
         async for step in steps:
             for record in step.records:
@@ -214,21 +214,21 @@ def _joined(ledger: Ledger) -> dict[str, tuple[str, str]]:
 
 def _losses_of(scan: Scan) -> Iterator[tuple[dict[int, BlockPlan], int]]:
     """The scan's blocks that each rollback, `give-up` or restore lost, with the time of any restore."""
-    history, cluster = scan.history, scan.cluster
-    gaps = replace(history, gaps=tuple(gap for gap in history.gaps if gap.cause != "restore"))
-    restores_us = {each.until_us: each.from_us for each in history.pauses if each.is_restore}
+    record, cluster = scan.record, scan.cluster
+    gaps = replace(record, gaps=tuple(gap for gap in record.gaps if gap.cause != "restore"))
+    restores_us = {each.until_us: each.from_us for each in record.pauses if each.is_restore}
     losses = [
         (gap.first_blocks, gap.end_block, restores_us.get(gap.created_us, gap.created_us))
-        for gap in history.gaps
+        for gap in record.gaps
         if gap.cause == "restore"
     ]
     losses += [({cluster: first}, end, sys.maxsize) for first, end in gaps.gaps_in(cluster)]
-    if loss := history.loss:
-        losses.append((loss.first_blocks, history.blocks, loss.restored_us))
-    schedule, given = Schedule(replace(history, gaps=())), set[int]()
+    if loss := record.loss:
+        losses.append((loss.first_blocks, record.blocks, loss.restored_us))
+    schedule, given = Schedule(replace(record, gaps=())), set[int]()
     for first_blocks, end, restored_us in losses:
         first, end = max(scan.first_block, first_blocks.get(cluster, end)), min(end, scan.end_block)
-        plans = schedule.plans(cluster, first, min(restored_us, history.experiment.start_of(end) - 1))
+        plans = schedule.plans(cluster, first, min(restored_us, record.experiment.start_of(end) - 1))
         if new := {plan.block: plan for plan in plans or () if plan.block not in given}:
             given.update(new)
             yield new, restored_us
@@ -241,7 +241,7 @@ async def _gather_lost(
 
     Where a log cannot be read further, it yields the reason.
     """
-    name, block = scan.history.name, scan.history.experiment.block_at(since_us)
+    name, block = scan.record.name, scan.record.experiment.block_at(since_us)
 
     def is_past(step: Step) -> bool:
         gaps = (each for each in step.records if isinstance(each, Lost) and each.experiment == name)

@@ -16,7 +16,7 @@ from switchback.ledger.records import Deliver
 from switchback.ledger.seal import CACHE_UNCONFIRMED
 from switchback.ledger.tally import exclusion
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.scans.export_pieces import Piece, row_columns
 from switchback.wire.batch import decode_batch
 from switchback.wire.labels import labels_in
@@ -78,7 +78,7 @@ class RawRows:
 
     def __init__(
         self,
-        history: History,
+        record: ExperimentRecord,
         cluster: str,
         plans: Mapping[int, BlockPlan],
         hold_back_us: Sequence[tuple[int, int]],
@@ -91,12 +91,12 @@ class RawRows:
         """By block, for the shard whose log is being read."""
         self.count = self.counted = self.late = self.held_back = 0
         self.late_by_block: Counter[int] = Counter()
-        self._history, self._grid = history, history.experiment
+        self._record, self._grid = record, record.experiment
         self._cluster = cluster
         self._plans = plans
         self._hold_back_us = hold_back_us
         self._declared = sorted(
-            {name for version in history.versions for name in version.experiment.recorded_metrics}
+            {name for version in record.versions for name in version.experiment.recorded_metrics}
         )
         self._pieces: list[Piece] = []
         self._labels: list[_Labels] = []
@@ -127,7 +127,7 @@ class RawRows:
         first_row, had = 0, len(self._pieces)
         for run in runs_of(batch, planes, shift_of(batch, record.shift_us), arrived_us, record):
             stamp = stamp_for(self._grid.name, run.group.stamps)
-            arm = self._history.arm_name(stamp.version, stamp.arm) if stamp else None
+            arm = self._record.arm_name(stamp.version, stamp.arm) if stamp else None
             tallied = stamp_for(self._grid.name, run.stamps)
             for window, start, end in self._cut(run):
                 if plan := window.plan:

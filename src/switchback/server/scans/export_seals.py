@@ -7,7 +7,7 @@ import msgspec
 import pyarrow as pa
 
 from switchback.ledger.seal import Seal
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.results.blocks import detail, summarize, with_names
 
 _TIME = pa.timestamp("us", "UTC")
@@ -69,12 +69,12 @@ def sealed_table(
     seals: Sequence[Seal],
     late: Mapping[int, int],
     whole_blocks: Container[int],
-    history: History | None = None,
+    record: ExperimentRecord | None = None,
 ) -> Any:
     rows = []
     for seal in seals:
         block = summarize(seal, late.get(seal.plan.block, 0))
-        brief = msgspec.to_builtins(with_names(block, history) if history else block)
+        brief = msgspec.to_builtins(with_names(block, record) if record else block)
         rest = msgspec.to_builtins(detail(seal))
         rows.append(
             {

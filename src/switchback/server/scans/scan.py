@@ -28,14 +28,14 @@ from switchback.log.chain import (
 from switchback.log.expiry import Stretch, whole_since_us, whole_stretches
 from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.expiry import Expiry
 from switchback.segments.store import SegmentStore
 
 
 class Scan(msgspec.Struct, frozen=True):
     kind: Literal["audit", "export"]
-    history: History
+    record: ExperimentRecord = msgspec.field(name="history")
     cluster: str
     head: Head
     """Of the cluster's first shard."""
@@ -58,7 +58,7 @@ class Scan(msgspec.Struct, frozen=True):
 
     @property
     def since_us(self) -> int:
-        return self.history.experiment.start_of(self.first_block)
+        return self.record.experiment.start_of(self.first_block)
 
 
 async def with_other_shards(meta: MetaStore, scan: Scan) -> Scan:
@@ -78,9 +78,9 @@ class Unexpired(NamedTuple):
 async def unexpired(store: SegmentStore, scan: Scan) -> Unexpired:
     expiry = scan.expiry if scan.digests else Expiry()
     stretches = {
-        start: [
-            each async for each in whole_stretches(store, head, scan.since_us, expiry, scan.history.name)
-        ][::-1]
+        start: [each async for each in whole_stretches(store, head, scan.since_us, expiry, scan.record.name)][
+            ::-1
+        ]
         for start, head in scan.heads.items()
     }
     if all(some[-1].since_us == scan.since_us for some in stretches.values()):
@@ -147,7 +147,7 @@ async def published_seals(store: SegmentStore, scan: Scan) -> AsyncIterator[Seal
         for seal in reversed(link.reports):
             if (
                 isinstance(seal, Seal)
-                and seal.plan.experiment == scan.history.name
+                and seal.plan.experiment == scan.record.name
                 and seal.plan.block in left
             ):
                 left.remove(seal.plan.block)
@@ -177,12 +177,12 @@ async def late_notes(store: SegmentStore, scan: Scan, head: Head) -> AsyncIterat
         for note in link.reports:
             if (
                 isinstance(note, LateNote)
-                and note.experiment == scan.history.name
+                and note.experiment == scan.record.name
                 and note.block in scan.digests
             ):
                 yield note, link.at_us
         seals = [each for each in link.reports if isinstance(each, Seal)]
-        has_met = has_met or any(seal.plan.experiment == scan.history.name for seal in seals)
+        has_met = has_met or any(seal.plan.experiment == scan.record.name for seal in seals)
         older = has_met and any(seal.sealed_us < scan.since_us for seal in seals)
         ref = None if older else link.previous
 
@@ -192,12 +192,12 @@ async def replay_since(
 ) -> tuple[Checkpoint | None, Ledger, AsyncIterator[Step]]:
     """As `read_since`, with the checkpoint's ledger. It begins earlier for each state that cannot be read."""
     while True:
-        checkpoint, steps = await read_since(store, head, since_us, scan.history.name)
+        checkpoint, steps = await read_since(store, head, since_us, scan.record.name)
         try:
             return checkpoint, await read_ledger(store, scan.cluster, checkpoint), steps
         except UnavailableError:
             assert checkpoint
-            if (date_us := (await read_chapter(store, checkpoint)).date_us(scan.history.name)) >= since_us:
+            if (date_us := (await read_chapter(store, checkpoint)).date_us(scan.record.name)) >= since_us:
                 raise
             if await whole_since_us(store, head, date_us, scan.expiry) > date_us:
                 raise  # What came before has expired, which is not why this fails.

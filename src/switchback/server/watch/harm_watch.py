@@ -22,12 +22,14 @@ from switchback.errors import UnavailableError
 from switchback.ledger.fold import FIRST_MINUTES_US
 from switchback.ledger.shards import cluster_of
 from switchback.metadata.store import MetaStore
-from switchback.schedule.versions import History, Suspension, Trip
+from switchback.schedule.versions import ExperimentRecord, Suspension, Trip
 from switchback.segments.replicated.https import ROOT
+from switchback.server.catalog.catalog import SuspensionChange
 from switchback.server.core import Core
 from switchback.server.halting.halts import AskedHalt
 from switchback.server.results.reader import Reader
-from switchback.server.watch.growth import (
+from switchback.server.watch.bundled_calls import BundledCalls
+from switchback.server.watch.deltas import (
     SEEN_PATH,
     Differences,
     TotalsSource,
@@ -35,7 +37,7 @@ from switchback.server.watch.growth import (
     not_in,
     own_suspensions,
 )
-from switchback.server.watch.lately import Lately, Seen
+from switchback.server.watch.last_hour import LastHour, Seen
 from switchback.server.watch.readings import Readings
 from switchback.server.watch.restarts import Restarts
 from switchback.server.watch.rules.recent import RecentBlocks
@@ -43,7 +45,7 @@ from switchback.server.watch.rules.screening import ScreenSuspender
 from switchback.server.watch.rules.signals import signals_of
 from switchback.server.watch.rules.suspending import Suspender
 from switchback.server.watch.usual_levels import UsualLevels
-from switchback.server.watch.watched import Watched
+from switchback.server.watch.watched import AskOwners, Watched
 from switchback.service.http import json_response
 
 LOOK_EVERY_S = 2.5
@@ -61,9 +63,10 @@ class HarmWatch:
         self._core = core
         self._source = source
         self._reader = reader
-        self._meta, self._usual = meta, UsualLevels(meta)
+        self._meta = BundledCalls(meta)
+        self._usual = UsualLevels(self._meta)
         self._differences = Differences()
-        self._lately = Lately()
+        self._last_hour = LastHour()
         self._unseen: frozenset[str] = frozenset()
         self._watched: dict[str, Watched] = {}
         self._unstored: dict[str, tuple[Suspension, ...]] = {}
@@ -89,26 +92,31 @@ class HarmWatch:
 
     def routes(self) -> list[web.RouteDef]:
         async def seen(request: web.Request) -> web.Response:
-            return json_response(self._lately.before(self._core.catalog.history(await request.text())))
+            return json_response(self._last_hour.before(self._core.catalog.record_of(await request.text())))
 
         return [web.post(f"{ROOT}/{SEEN_PATH}", seen)]
 
     async def _look(self, now_us: int) -> None:
-        core, histories = self._core, self._core.catalog.histories.values()
+        core, records = self._core, self._core.catalog.records.values()
         if abs(now_us - self._looked_us) > _STALE_US:
             log.info("this server is now watching for harm in whatever is dealt to it")
-            self._differences, self._lately, self._watched, self._unstored = Differences(), Lately(), {}, {}
+            self._differences, self._last_hour, self._watched, self._unstored = (
+                Differences(),
+                LastHour(),
+                {},
+                {},
+            )
         self._looked_us = now_us
-        near = [one for one in histories if one.experiment.start_us - _STALE_US <= now_us < one.end_us]
+        near = [one for one in records if one.experiment.start_us - _STALE_US <= now_us < one.end_us]
         running = [one for one in near if one.state(now_us) == "running"]
         # With no quorum nobody can deal again, so those that are left share out the experiments of the rest.
         silent = () if core.can_store else self._source.silent
         dealt = {one.name for one in near if core.is_dealt(one.name, silent)}
         self._unstored = {one.name: its for one in running if (its := self._unstored_of(one.name))}
         if core.keeps_time:
-            self._lately.follow(map(self._as_served, running), now_us)
+            self._last_hour.follow(map(self._as_served, running), now_us)
         else:
-            self._lately = Lately()
+            self._last_hour = LastHour()
         self._watched = {
             one.name: watched
             for one in running
@@ -119,22 +127,39 @@ class HarmWatch:
             return
         answers = await self._source.of_install(self._watching(dealt, now_us))
         self._unseen = frozenset(core.membership.assignment.owners) - {each.shard for each in answers}
-        growth = self._differences.take(answers)
+        deltas = self._differences.take(answers)
         if core.keeps_time:
-            self._lately.add(growth, self._lately.treated(), now_us)
-        readings, own = Readings(growth, self._differences.companions), own_suspensions(answers)
-        histories = core.catalog.histories.values()
-        served = {one.name: self._as_served(one) for one in histories if one.end_us > now_us - _NEIGHBOURS_US}
+            self._last_hour.add(deltas, self._last_hour.treated(), now_us)
+        readings, own = Readings(deltas, self._differences.companions), own_suspensions(answers)
+        records = core.catalog.records.values()
+        served = {one.name: self._as_served(one) for one in records if one.end_us > now_us - _NEIGHBOURS_US}
+        changed: dict[str, SuspensionChange] = {}
         for name, watched in self._watched.items():
             async with _contained(name):
                 with _noting_failure(watched, "look", now_us):
                     watched.suspender.own = own.get(name, {})
                     others = [one for other, one in served.items() if other != name]
-                    await self._decide(name, watched.suspender, readings, others, now_us)
-            served[name] = self._as_served(self._core.catalog.history(name))
+                    if change := await self._decide(name, watched.suspender, readings, others, now_us):
+                        changed[name] = change
+            served[name] = self._as_served(self._core.catalog.record_of(name))
+            if name in changed:
+                served[name] = msgspec.structs.replace(served[name], suspensions=changed[name].new)
+        await self._store(changed, now_us)
         if core.can_store:
             due = ((name, one) for name, one in self._watched.items() if one.must_store_scores(now_us))
             await asyncio.gather(*(one.store_scores(self._usual, name, now_us) for name, one in due))
+
+    async def _store(self, changed: dict[str, SuspensionChange], now_us: int) -> None:
+        """All at once. Between regions each write takes seconds, in which nothing is watched."""
+        for name in self._watched.keys() - changed.keys():
+            self._watched[name].failing_us.pop("store", None)
+        async with _contained(", ".join(changed)):
+            with contextlib.ExitStack() as noting:
+                for name in changed:
+                    noting.enter_context(_noting_failure(self._watched[name], "store", now_us))
+                await self._core.catalog.suspend_all(changed)
+            for name in changed:
+                self._unstored.pop(name, None)
 
     async def _keep_restarts(self, now_us: int) -> None:
         if abs(now_us - self._looked_us) <= _STALE_US:
@@ -142,21 +167,19 @@ class HarmWatch:
             await asyncio.gather(*(one.restarts.keep(one.age_s(now_us), now_us) for one in watched))
 
     def _unstored_of(self, name: str) -> tuple[Suspension, ...]:
-        return not_in(self._core.catalog.history(name), self._unstored)
+        return not_in(self._core.catalog.record_of(name), self._unstored)
 
     async def _hand_over(self, _: int) -> None:
         """Another server may get the watch when the quorum returns."""
         for name in self._unstored.keys() - self._watched.keys():
-            history = self._core.catalog.history(name)
-            await self._core.catalog.suspend(name, history.suspensions, self._as_served(history).suspensions)
+            record = self._core.catalog.record_of(name)
+            await self._core.catalog.suspend(name, record.suspensions, self._as_served(record).suspensions)
             self._unstored.pop(name, None)
 
-    def _as_served(self, history: History) -> History:
-        unstored = self._unstored_of(history.name)
+    def _as_served(self, record: ExperimentRecord) -> ExperimentRecord:
+        unstored = self._unstored_of(record.name)
         return (
-            msgspec.structs.replace(history, suspensions=history.suspensions + unstored)
-            if unstored
-            else history
+            msgspec.structs.replace(record, suspensions=record.suspensions + unstored) if unstored else record
         )
 
     def _watching(self, dealt: set[str], now_us: int) -> Watching:
@@ -170,7 +193,7 @@ class HarmWatch:
             name: one.restarts.unsettled_s(ages_s[name], now_us) for name, one in self._watched.items()
         }
         eldest = max(ages_s, key=ages_s.__getitem__, default="")  # An owner of 0.7.0 takes it for all.
-        rows = [watched.suspender.exposure.rows for watched in self._watched.values()]
+        rows = [watched.suspender.on_treatment.rows for watched in self._watched.values()]
         unseen = frozenset(shard for shard in self._unseen if any(cluster_of(shard) in its for its in rows))
         return Watching(
             unseen,
@@ -183,75 +206,87 @@ class HarmWatch:
             wants_all=self._core.keeps_time,
         )
 
-    async def _seen_before(self, history: History) -> list[Seen]:
+    async def _seen_before(self, record: ExperimentRecord) -> list[Seen]:
         if self._core.keeps_time:
-            return self._lately.before(history)
+            return self._last_hour.before(record)
         try:
-            return msgspec.json.decode(await self._source.seen_before(history.name), type=list[Seen])
+            return msgspec.json.decode(await self._source.seen_before(record.name), type=list[Seen])
         except (UnavailableError, TimeoutError, msgspec.DecodeError) as error:
-            log.warning("what came just before %s is not known: %s", history.name, error)
+            log.warning("what came just before %s is not known: %s", record.name, error)
             return []
 
-    def _watch(self, history: History, now_us: int) -> Watched | None:
+    def _watch(self, record: ExperimentRecord, now_us: int) -> Watched | None:
         version, old = (
-            history.version_at(history.experiment.block_at(now_us)),
-            self._watched.get(history.name),
+            record.version_at(record.experiment.block_at(now_us)),
+            self._watched.get(record.name),
         )
         if old and old.recent.version.digest == version.digest:
             return old
         if old and old.suspender.follow(version):
             return replace(old, recent=RecentBlocks(version), unread={})
-        if not (signals_of(version.experiment) or history.suspended(now_us)):
+        if not (signals_of(version.experiment) or record.suspended(now_us)):
             return None
         suspender = (ScreenSuspender if version.experiment.is_screening else Suspender)(version, now_us)
         suspender.first_moment.broken_before = None
         if old:
             suspender.take_over(old.suspender)
         else:
-            log.info("this server is now watching for harm in %s", history.name)
-        lately = cache(lambda: asyncio.ensure_future(self._seen_before(history)))
+            log.info("this server is now watching for harm in %s", record.name)
+        last_hour = cache(lambda: asyncio.ensure_future(self._seen_before(record)))
         since_us, earlier = (old.since_us, old.suspender) if old else (now_us, None)
-        restarts = old.restarts if old else Restarts(self._meta, history.name)
-        return Watched(suspender, RecentBlocks(version), lately, since_us, restarts, earlier=earlier)
+        restarts = old.restarts if old else Restarts(self._meta, record.name)
+        return Watched(suspender, RecentBlocks(version), last_hour, since_us, restarts, earlier=earlier)
 
     async def _decide(
-        self, name: str, suspender: Suspender, readings: Readings, neighbours: list[History], now_us: int
-    ) -> None:
-        stored, cells = self._core.catalog.history(name), (suspender.exposure.rows, suspender.signals)
-        history = self._as_served(stored)
-        if now_us < (start_us := history.experiment.start_us) + FIRST_MINUTES_US:
+        self,
+        name: str,
+        suspender: Suspender,
+        readings: Readings,
+        neighbours: list[ExperimentRecord],
+        now_us: int,
+    ) -> SuspensionChange | None:
+        """Return what is still to be stored."""
+        stored, cells = self._core.catalog.record_of(name), (suspender.on_treatment.rows, suspender.signals)
+        record = self._as_served(stored)
+        if now_us < (start_us := record.experiment.start_us) + FIRST_MINUTES_US:
             suspender.first_moment.missed = Readings(self._differences.opening(start_us)).of(*cells)
         reading, squares, stalled = readings.of(*cells), readings.squares(*cells), readings.stalled(*cells)
         suspensions, trip = suspender.look(
-            history, reading, now_us, neighbours, squares=squares, stalled=stalled
+            record, reading, now_us, neighbours, squares=squares, stalled=stalled
         )
-        for one in suspensions[len(history.suspensions) :]:
+        for one in suspensions[len(record.suspensions) :]:
             log.warning("suspending %s on %s: %s", name, one.where, one.why)
             self._unstored[name] = *self._unstored_of(name), one
         if suspensions != stored.suspensions and self._core.can_store:
-            await self._core.catalog.suspend(name, stored.suspensions, suspensions)
+            if not trip:
+                return SuspensionChange(stored.suspensions, suspensions)
+            await self._core.catalog.suspend(name, stored.suspensions, suspensions)  # Before the halt.
             self._unstored.pop(name, None)
         # With no quorum, other watches' suspensions are unknown, and one of them may have ended the harm.
         others = (one.name for one in neighbours if one.state(now_us) == "running")
         if trip and (self._core.can_store or all(map(self._core.is_dealt, others))):
             self._halt(name, trip, now_us)
+        return None
 
     async def _withdraw(self, name: str, harmful: list[Suspension]) -> None:
-        history = self._core.catalog.history(name)
-        if new := [one for one in harmful if one.candidate not in history.harmful_candidates]:
-            await self._core.catalog.suspend(name, history.suspensions, [*history.suspensions, *new])
+        record = self._core.catalog.record_of(name)
+        if new := [one for one in harmful if one.candidate not in record.harmful_candidates]:
+            await self._core.catalog.suspend(name, record.suspensions, [*record.suspensions, *new])
 
     def _halt(self, name: str, trip: Trip, now_us: int) -> None:
         log.warning("halting %s: %s", name, trip)
         self._core.halts.ask(name, AskedHalt(now_us, "", trip))
 
     async def _read_seals(self, now_us: int) -> None:
-        await asyncio.gather(*(self._judge_seals(name, one, now_us) for name, one in self._watched.items()))
+        owners = cache(lambda: asyncio.ensure_future(self._source.held_totals()))  # Once for all, if at all.
+        await asyncio.gather(*(self._judge_seals(*each, owners, now_us) for each in self._watched.items()))
 
-    async def _judge_seals(self, name: str, watched: Watched, now_us: int) -> None:
+    async def _judge_seals(self, name: str, watched: Watched, owners: AskOwners, now_us: int) -> None:
         async with _contained(name):
             with _noting_failure(watched, "seals", now_us):
-                news = await watched.read(self._reader, self._usual, self._core.catalog.history(name), now_us)
+                news = await watched.read(
+                    self._reader, owners, self._usual, self._core.catalog.record_of(name), now_us
+                )
                 if not watched.keeps_scores_stored(now_us):
                     await watched.store_if_due(self._usual, name, now_us)
                 if news and (trip := await asyncio.to_thread(watched.recent.trip, now_us)):
@@ -261,7 +296,7 @@ class HarmWatch:
                         name, await asyncio.to_thread(watched.recent.harmful_candidates, now_us)
                     )
             catalog = self._core.catalog
-            if levels := watched.new_grave_levels(catalog.history(name), catalog.histories.values(), now_us):
+            if levels := watched.new_grave_levels(catalog.record_of(name), catalog.records.values(), now_us):
                 await catalog.set_grave_levels(name, levels)
 
 

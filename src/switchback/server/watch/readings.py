@@ -7,33 +7,33 @@ from itertools import chain
 import numpy as np
 
 from switchback.ledger.fold import squares_of
-from switchback.server.watch.growth import Growth
+from switchback.server.watch.deltas import Deltas
 from switchback.server.watch.rules.signals import REQUESTS, Flags, Floats, Signal
 
-_SILENT = Growth({}, 0, (True, True))
+_SILENT = Deltas({}, 0, (True, True))
 
 
 class Readings:
     def __init__(
-        self, growth: Mapping[str, Growth], companions: Callable[[str, str], set[str]] = lambda *_: set()
+        self, deltas: Mapping[str, Deltas], companions: Callable[[str, str], set[str]] = lambda *_: set()
     ) -> None:
         """`companions` gives the metrics that a cluster has recorded together with one."""
-        self._growth, self._companions = {**growth, "": _SILENT}, companions
-        self._rows = {cluster: row for row, cluster in enumerate(growth)}
-        self._seconds = np.array([each.seconds for each in self._growth.values()], float)
-        self._stalled = np.array([each.stalled for each in self._growth.values()])
+        self._deltas, self._companions = {**deltas, "": _SILENT}, companions
+        self._rows = {cluster: row for row, cluster in enumerate(deltas)}
+        self._seconds = np.array([each.seconds for each in self._deltas.values()], float)
+        self._stalled = np.array([each.stalled for each in self._deltas.values()])
         self._totals, self._requests = cache(self._totals_of), cache(self._requests_with)
 
     def of(self, clusters: Collection[str], signals: Sequence[Signal]) -> Floats:
         """By part, cluster and signal."""
-        columns = np.array([self._column(each) for each in signals]).reshape(-1, 3, len(self._growth))
+        columns = np.array([self._column(each) for each in signals]).reshape(-1, 3, len(self._deltas))
         return np.asarray(columns.transpose(1, 2, 0)[:, [self._rows.get(name, -1) for name in clusters]])
 
     def squares(self, clusters: Collection[str], signals: Sequence[Signal]) -> Floats:
         """By cluster and signal."""
         columns = np.array([each.squares(self._of_parts(each)) for each in signals])  # type: ignore[arg-type]
         return np.asarray(
-            columns.reshape(-1, len(self._growth)).T[[self._rows.get(name, -1) for name in clusters]]
+            columns.reshape(-1, len(self._deltas)).T[[self._rows.get(name, -1) for name in clusters]]
         )
 
     def stalled(self, clusters: Collection[str], signals: Sequence[Signal]) -> Flags:
@@ -53,13 +53,13 @@ class Readings:
         return {name: self._totals(name) for name in (*parts, *map(squares_of, parts))}
 
     def _totals_of(self, metric: str) -> Floats:
-        pairs = [totals.get(metric, (0, 0)) for totals, _, _ in self._growth.values()]
+        pairs = [totals.get(metric, (0, 0)) for totals, _, _ in self._deltas.values()]
         return np.fromiter(chain.from_iterable(pairs), float).reshape(-1, 2).T
 
     def _requests_with(self, metric: str) -> Floats:
         """A request need not record the primary. But measurements of another kind are not its traffic."""
         found = [
             max((totals[name] for name in self._companions(cluster, metric) & totals.keys()), default=(0, 0))
-            for cluster, (totals, _, _) in self._growth.items()
+            for cluster, (totals, _, _) in self._deltas.items()
         ]
         return np.array(found, float).T

@@ -2,20 +2,20 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.ledger.fold import FIRST_MINUTES_US, infinities_of, presence_of
 from switchback.ledger.shards import cluster_of
-from switchback.ledger.totals import Minute
+from switchback.ledger.totals import HeldTotals, Minute
 from switchback.log.totals import totals_in_reach
 from switchback.schedule.plan import KEPT
 from switchback.schedule.suspensions import GraveLevels
-from switchback.schedule.versions import History
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.results.reader import Reader
-from switchback.server.watch.lately import Seen
+from switchback.server.watch.last_hour import Seen
 from switchback.server.watch.restarts import Restarts
 from switchback.server.watch.rules.before import Before
 from switchback.server.watch.rules.cells import Cells
@@ -32,11 +32,14 @@ _WRITE_GAP_US = 3 * SECOND_US // 2
 """Time for a commit that one write has failed to try again from a far region, before the next."""
 
 
+AskOwners = Callable[[], Awaitable[Mapping[str, HeldTotals]]]
+
+
 @dataclass
 class Watched:
     suspender: Suspender
     recent: RecentBlocks
-    lately: Callable[[], Awaitable[Sequence[Seen]]]
+    last_hour: Callable[[], Awaitable[Sequence[Seen]]]
     """What its clusters had reported inside other blocks, when the watch over it began."""
     since_us: int
     """When that was. An edit does not change it."""
@@ -49,8 +52,8 @@ class Watched:
     """It has what the last watch stored."""
     stored: tuple[int, tuple[int, ...]] = (0, ())
     """When its usual levels were last stored, and `Monitor.levels_known` then."""
-    stored_spells: tuple[int, int] = (0, 0)
-    """`Suspender.spells_under_treatment` when its scores were last stored."""
+    stored_episodes: tuple[int, int] = (0, 0)
+    """`Suspender.episodes_under_treatment` when its scores were last stored."""
     grave_levels_us: int = 0
     """When they were last renewed."""
     turn_us: int = 0
@@ -68,34 +71,36 @@ class Watched:
     def must_store_scores(self, now_us: int) -> bool:
         """So that the next watch goes on from them: whenever a harm has come further, and at every look
         while watches die young."""
-        before, self.stored_spells = self.stored_spells, self.suspender.spells_under_treatment
-        return self.may_die_young(now_us) or self.stored_spells > before
+        before, self.stored_episodes = self.stored_episodes, self.suspender.episodes_under_treatment
+        return self.may_die_young(now_us) or self.stored_episodes > before
 
     def keeps_scores_stored(self, now_us: int) -> bool:
-        return self.may_die_young(now_us) or any(self.stored_spells)
+        return self.may_die_young(now_us) or any(self.stored_episodes)
 
-    async def read(self, reader: Reader, usual: UsualLevels, history: History, now_us: int) -> bool:
+    async def read(
+        self, reader: Reader, owners: AskOwners, usual: UsualLevels, record: ExperimentRecord, now_us: int
+    ) -> bool:
         """Return whether there were new seals."""
-        stored = None if self.suspender.has_recalled or self.earlier else await usual.read(history, now_us)
+        stored = None if self.suspender.has_recalled or self.earlier else await usual.read(record, now_us)
         if stored:  # At once, since the seals may take long to read.
-            stored.give_to(self.suspender, history)
+            stored.give_to(self.suspender, record)
             if not self.restored:
-                stored.give_scores_to(self.suspender, history, now_us)
+                stored.give_scores_to(self.suspender, record, now_us)
             self.restored = True
         news = await _add_seals(reader, self.recent, self.unread, now_us)
         if not self.suspender.has_recalled:
-            await self._recall(reader, history, stored, now_us)
-        await self._read_last_moments(reader, now_us)
+            await self._recall(reader, owners, record, stored, now_us)
+        await self._read_last_moments(reader, owners, now_us)
         return news
 
     def new_grave_levels(
-        self, history: History, histories: Iterable[History], now_us: int
+        self, record: ExperimentRecord, records: Iterable[ExperimentRecord], now_us: int
     ) -> tuple[GraveLevels, ...] | None:
-        if now_us - self.grave_levels_us < (STORE_EVERY_US if history.grave_levels else BLUR_US):
+        if now_us - self.grave_levels_us < (STORE_EVERY_US if record.grave_levels else BLUR_US):
             return None
-        levels = renewed(history.grave_levels, self.suspender)
-        if are_new := levels != history.grave_levels:
-            self.turn_us = self.turn_us or _turn_us(history, histories, now_us)
+        levels = renewed(record.grave_levels, self.suspender)
+        if are_new := levels != record.grave_levels:
+            self.turn_us = self.turn_us or _turn_us(record, records, now_us)
             if now_us < self.turn_us:
                 return None
         self.grave_levels_us, self.turn_us = now_us, 0
@@ -115,43 +120,52 @@ class Watched:
                 self.stored = now_us, known
 
     async def _recall(
-        self, reader: Reader, history: History, stored: StoredLevels | None, now_us: int
+        self,
+        reader: Reader,
+        owners: AskOwners,
+        record: ExperimentRecord,
+        stored: StoredLevels | None,
+        now_us: int,
     ) -> None:
         """What is usual. Each source replaces the last where it knows anything."""
         suspender, version = self.suspender, self.recent.version
         experiment = version.experiment
         suspender.monitor.recall(await asyncio.to_thread(self.recent.typical))
         if experiment.block_at(now_us) < version.first_block + 2:
-            suspender.monitor.recall_before(await self._read_before(reader, now_us))
+            suspender.monitor.recall_before(await self._read_before(reader, owners, now_us))
             if version.first_block and self.earlier is None:
-                earlier = RecentBlocks(history.version_at(version.first_block - 1))
+                earlier = RecentBlocks(record.version_at(version.first_block - 1))
                 await _add_seals(reader, earlier, {}, experiment.start_of(version.first_block))
                 cells = Cells(earlier.version.experiment, experiment)
                 suspender.monitor.recall(cells.moved(await asyncio.to_thread(earlier.typical), 0))
         if stored:
-            stored.give_to(suspender, history)
+            stored.give_to(suspender, record)
         if self.earlier:
             suspender.take_over(self.earlier)
         suspender.has_recalled, self.earlier = True, None
 
-    async def _read_last_moments(self, reader: Reader, now_us: int) -> None:
+    async def _read_last_moments(self, reader: Reader, owners: AskOwners, now_us: int) -> None:
         """Once for an experiment, when every report from before its start has come."""
         age_us = now_us - self.recent.version.experiment.start_us
         if BLUR_US <= age_us < FIRST_MINUTES_US and not self.knows_start:
-            before, bars = await self._read_before(reader, now_us), self.suspender.monitor.bars
-            bars.may_be_a_stray |= before.may_be_a_stray() & bars.only_treated
-            bars.recall(before.typical() * bars.only_treated)
+            before, thresholds = (
+                await self._read_before(reader, owners, now_us),
+                self.suspender.monitor.thresholds,
+            )
+            thresholds.may_be_an_outlier |= before.may_be_an_outlier() & thresholds.only_treated
+            thresholds.recall(before.typical() * thresholds.only_treated)
             self.suspender.first_moment.broken_before, self.knows_start = before.broke_limit(), True
 
-    async def _read_before(self, reader: Reader, now_us: int) -> Before:
-        version, rows = self.recent.version, self.suspender.exposure.rows
+    async def _read_before(self, reader: Reader, owners: AskOwners, now_us: int) -> Before:
+        version, rows = self.recent.version, self.suspender.on_treatment.rows
         experiment = version.experiment
         before = Before(len(rows), self.suspender.signals, experiment.start_of(version.first_block), now_us)
-        for seen in await self.lately():
+        for seen in await self.last_hour():
             if seen.cluster in rows:
                 before.add(rows[seen.cluster], seen.minute, seen.totals, only_traffic=seen.outdated)
+        told = await owners()
         heads, _ = await reader.follower.snapshot(experiment.name, experiment.weights)
-        async for shard, minutes in totals_in_reach(reader.store, heads, before.since_us):
+        async for shard, minutes in totals_in_reach(reader.store, heads, before.since_us, told):
             for number, minute in minutes.items():
                 before.add(rows[cluster_of(shard)], number, totals_of(minute))
             await asyncio.sleep(0)  # The looks must go on.
@@ -169,14 +183,14 @@ def totals_of(minute: Minute) -> Totals:
     )
 
 
-def _turn_us(history: History, histories: Iterable[History], now_us: int) -> int:
+def _turn_us(record: ExperimentRecord, records: Iterable[ExperimentRecord], now_us: int) -> int:
     """Each write to the catalog fails the commits under way, so a long run of them stops every answer.
 
     Experiments therefore take turns, by name. For its first levels, one waits only for those of its age.
     """
-    running = [one for one in histories if one.name <= history.name and one.state(now_us) == "running"]
-    gaps_us = (abs(one.experiment.start_us - history.experiment.start_us) for one in running)
-    place = len(running) if history.grave_levels else sum(gap_us < STORE_EVERY_US for gap_us in gaps_us)
+    running = [one for one in records if one.name <= record.name and one.state(now_us) == "running"]
+    gaps_us = (abs(one.experiment.start_us - record.experiment.start_us) for one in running)
+    place = len(running) if record.grave_levels else sum(gap_us < STORE_EVERY_US for gap_us in gaps_us)
     return now_us + max(0, place - _WRITES_AT_ONCE) * _WRITE_GAP_US
 
 

@@ -27,7 +27,8 @@ def begin(route, number):
         raise RuntimeError("planted")
     length = [] if route in STREAMED else [("content-length", LENGTHS.get(route, "5"))]
     status = int(route) if route.isdigit() else 302 if route == "misled" else 200
-    return status, length + HEADERS.get(route, [])
+    baggage = [("baggage", current().baggage())] if route == "baggage" else []
+    return status, length + baggage + HEADERS.get(route, [])
 
 
 def body(route):

@@ -4,9 +4,9 @@ import numpy as np
 
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
-from switchback.server.watch.rules.bars import FACTOR, LEAST_MEASUREMENTS
+from switchback.server.watch.rules.outliers import MOST_EVENTS
 from switchback.server.watch.rules.signals import REQUESTS, Flags, Floats, Signal, Totals, over
-from switchback.server.watch.rules.strays import MOST_EVENTS
+from switchback.server.watch.rules.thresholds import FACTOR, LEAST_MEASUREMENTS
 from switchback.server.watch.rules.traffic import BIN_S, KEPT_BINS
 
 LATEST_MINUTES = 10
@@ -60,7 +60,7 @@ class Before:
         worse = self._odd(self._hour)[0][..., :2] & ~self._odd(self._latest)[0][..., :2]
         return np.asarray((self._latest[..., :2] * worse).sum(axis=3))
 
-    def may_be_a_stray(self) -> Flags:
+    def may_be_an_outlier(self) -> Flags:
         """By cluster and signal: no second minute bears the level out, so one value may have made it."""
         minutes = self._typical_minutes()
         total, divisor, _ = minutes.sum(axis=3)

@@ -27,7 +27,7 @@ class Cells:
 
 
 def _meaning(experiment: Experiment, signal: Signal) -> tuple[object, ...]:
-    """What it measures, whatever its bar."""
+    """What it measures, whatever its threshold."""
     if signal.trip.infinite or signal.trip.lacks:
         return (signal.trip,)
     metric = experiment.metrics[signal.trip.metric]

@@ -23,8 +23,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import bdtrc
 
+from switchback.server.watch.rules.outliers import are_common
 from switchback.server.watch.rules.signals import Floats
-from switchback.server.watch.rules.strays import are_common
 from switchback.wire.stamp import Arm
 
 RECENT_BLOCKS = 128
@@ -52,8 +52,8 @@ def follows_the_coin(windows: KeptWindows, sign: int, factor: float, least: floa
     negative, control = windows.sums < 0, (windows.arms == Arm.CONTROL) & (windows.counts > 0)
     if not windows.sums.size or are_common((negative & control).sum(), control.sum()):
         return False  # A metric that is often negative has no such scale.
-    stray = negative & (control | (sign > 0))
-    windows = windows._replace(sums=windows.sums.clip(0), counts=windows.counts * ~stray)
+    outlier = negative & (control | (sign > 0))
+    windows = windows._replace(sums=windows.sums.clip(0), counts=windows.counts * ~outlier)
     by_order = _comparisons(windows, windows.arms == (Arm.TREATMENT if sign > 0 else Arm.CONTROL))
     requests, large, small = by_order
     by_order[1] = np.where(np.abs(large - small) <= least * requests, small, large)

@@ -1,6 +1,6 @@
 """An experiment starts only once. So a limit that breaks with it, and mends without it, needs no probe.
 
-That is unless it was broken before, or control had the same harm, or it was only the wait for a first lump.
+That is unless it was broken before, or control had the same harm, or it was only the wait for a first burst.
 """
 
 import math
@@ -37,7 +37,7 @@ class FirstMoment:
             if share >= 0.5 and began_us <= self._watched_from_us + BLUR_US:
                 return self._start_us
             saw_the_start = self._watched_from_us <= self._start_us + BLUR_US
-            if math.isnan(share) and saw_the_start and not self._monitor.bars.learned[cell]:
+            if math.isnan(share) and saw_the_start and not self._monitor.thresholds.learned[cell]:
                 return self._start_us
         return max(began_us, self._start_us + 1)
 
@@ -48,9 +48,11 @@ class FirstMoment:
         monitor = self._monitor
         on_control = np.isfinite(monitor.untreated_harm_s[~monitor.ever_treated, cell[1]]).any()
         hovered = one.from_us - max(self._start_us, self._watched_from_us) > PLAIN_WITHIN_US
-        limit = monitor.bars.limit[cell[1]]
-        hovered |= one.probe.size < PLAIN_SIZE * (min(limit, 1 - limit) if monitor.bars.is_share[cell] else 1)
-        hovered |= monitor.bars.is_lumpy[cell]
+        limit = monitor.thresholds.limit[cell[1]]
+        hovered |= one.probe.size < PLAIN_SIZE * (
+            min(limit, 1 - limit) if monitor.thresholds.is_share[cell] else 1
+        )
+        hovered |= monitor.thresholds.is_bursty[cell]
         was_broken = self.broken_before is not None and self.broken_before[cell]
         return replace(one, harmed_us=self._start_us + 1) if on_control or hovered or was_broken else one
 
@@ -61,5 +63,5 @@ class FirstMoment:
         return (
             from_the_start
             and lag_us(one) <= 2 * BLUR_US
-            and not math.isnan(self._monitor.bars.limit[cell[1]])
+            and not math.isnan(self._monitor.thresholds.limit[cell[1]])
         )

@@ -17,7 +17,7 @@ MOVED = 0.25
 
 
 def renewed(stored: tuple[GraveLevels, ...], suspender: Suspender) -> tuple[GraveLevels, ...]:
-    version, found = suspender.exposure.version, []
+    version, found = suspender.on_treatment.version, []
     before = {each.metric: each for each in stored if each.version == version.number}
     for name, new, usual in _by_metric(suspender):
         old = np.array(before[name].limits if name in before else [None] * len(new), float)
@@ -36,11 +36,15 @@ def _by_metric(suspender: Suspender) -> Iterator[tuple[str, Floats, Floats]]:
 
     It is NaN where nothing is known, or where the file's limit will do.
     """
-    bars, signals = suspender.monitor.bars, suspender.signals
-    node_bar = bars.node_bar
-    for name, metric in suspender.exposure.version.experiment.metrics.items():
+    thresholds, signals = suspender.monitor.thresholds, suspender.signals
+    node_threshold = thresholds.node_threshold
+    for name, metric in suspender.on_treatment.version.experiment.metrics.items():
         sign = 1 if metric.better == "lower" else -1
         own = [i for i, s in enumerate(signals) if s.is_of_values and (s.trip.metric, s.sign) == (name, sign)]
         if own:
-            nearest = sign * np.fmin.reduce(sign * node_bar[:, own], axis=1)
-            yield name, np.where(nearest == bars.limit[own[0]], np.nan, nearest), bars.usual[:, own[-1]]
+            nearest = sign * np.fmin.reduce(sign * node_threshold[:, own], axis=1)
+            yield (
+                name,
+                np.where(nearest == thresholds.limit[own[0]], np.nan, nearest),
+                thresholds.usual[:, own[-1]],
+            )

@@ -2,7 +2,7 @@
 
 Fifty times the latency and a service that was always that slow send the same numbers. Only control can tell
 them apart, and its first block may be an hour away. So it is with a level from only one minute before the
-start, which one stray value may have made fifty times too high.
+start, which one outlier value may have made fifty times too high.
 """
 
 from collections.abc import Sequence
@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.schedule.versions import Suspension, Trip
-from switchback.server.watch.rules.exposure import Exposure
 from switchback.server.watch.rules.first_moment import PLAIN_WITHIN_US
 from switchback.server.watch.rules.monitor import Monitor
+from switchback.server.watch.rules.on_treatment import OnTreatment
 from switchback.server.watch.rules.signals import Signal
 
 LEARNING_US = 120 * SECOND_US
@@ -24,7 +24,7 @@ LEARNING_US = 120 * SECOND_US
 def to_learn_what_is_usual(
     signals: Sequence[Signal],
     monitor: Monitor,
-    exposure: Exposure,
+    on_treatment: OnTreatment,
     earlier: Sequence[Suspension],
     now_us: int,
 ) -> Suspension | None:
@@ -33,24 +33,28 @@ def to_learn_what_is_usual(
     It leaves a limit the time to show that it was broken from the start.
     """
     unknown, until_us = monitor.needs_control, now_us + LEARNING_US
-    if not unknown.any() or until_us >= exposure.version.experiment.end_us:
+    if not unknown.any() or until_us >= on_treatment.version.experiment.end_us:
         return None
-    due = exposure.treated & (now_us >= exposure.flipped_us + PLAIN_WITHIN_US) & ~monitor.bad.any(axis=1)
+    due = (
+        on_treatment.treated
+        & (now_us >= on_treatment.flipped_us + PLAIN_WITHIN_US)
+        & ~monitor.bad.any(axis=1)
+    )
     for signal, rows in zip(signals, (unknown & due[:, None]).T, strict=True):
         if not rows.any() or signal.trip != Trip(metric=signal.trip.metric, rule="twice_as_bad"):
             continue
         trip = replace(signal.trip, lacks="usual")
         for one in (each for each in earlier if each.trip == trip):
-            rows &= ~exposure.covered_by(one)
-        for row, name in zip(np.flatnonzero(rows), exposure.named(rows), strict=True):
-            rows[row] = exposure.is_scheduled(name, now_us, until_us)
-        if clusters := exposure.named(rows):
+            rows &= ~on_treatment.covered_by(one)
+        for row, name in zip(np.flatnonzero(rows), on_treatment.named(rows), strict=True):
+            rows[row] = on_treatment.is_scheduled(name, now_us, until_us)
+        if clusters := on_treatment.named(rows):
             return Suspension(
                 trip=trip,
                 from_us=now_us,
                 clusters=clusters,
-                witness=clusters[0],
-                treated_us=int(exposure.flipped_us[rows][0]),
+                worst_cluster=clusters[0],
+                treated_us=int(on_treatment.flipped_us[rows][0]),
                 harmed_us=now_us,
                 suspect=False,
             )

@@ -1,19 +1,19 @@
 """Whether each signal of each cluster is bad now, and since when.
 
-Each look brings what the clusters reported since the last. A signal's score counts seconds beyond its bar,
-less seconds within it. It turns bad when the score is full, and calm again when the score is empty. A look
-counts for less than its length if it has few or noisy measurements, so one rule serves busy and quiet
-clusters.
+Each look brings what the clusters reported since the last. A signal's score counts seconds beyond its
+threshold, less seconds within it. It turns bad when the score is full, and calm again when the score is
+empty. A look counts for less than its length if it has few or noisy measurements, so one rule serves busy and
+quiet clusters.
 
 Arrays are by cluster and signal, and times are in seconds.
 """
 
 import numpy as np
 
-from switchback.server.watch.rules.bars import FACTOR, Bars
 from switchback.server.watch.rules.before import Before
 from switchback.server.watch.rules.cells import Cells
 from switchback.server.watch.rules.signals import Flags, Floats, Signal, over
+from switchback.server.watch.rules.thresholds import FACTOR, Thresholds
 from switchback.server.watch.rules.traffic import LEAST_TELLING_RATE, Traffic
 
 FULL_S = 17
@@ -21,14 +21,14 @@ FULL_S = 17
 MOST_CREDIT_S = 10
 """For one look, so that one bad moment is not enough."""
 FULL_EVENTS = 10
-"""It also takes this many failed requests more than the bar allows."""
+"""It also takes this many failed requests more than the threshold allows."""
 PLAIN_MEASUREMENTS = 500
 RECENT_S = 15
 SETTLED_S = 30
 """After a flip, every report from before it has arrived."""
 ABSENT_S = 12 * 3600
-HABIT_SPELLS, HABIT_S, LONGEST_HABIT_S = 3, 6 * 3600, 240
-"""This many short bad spells that passed by themselves, in this long, are a habit."""
+HABIT_EPISODES, HABIT_S, LONGEST_HABIT_S = 3, 6 * 3600, 240
+"""This many short bad episodes that passed by themselves, in this long, are a habit."""
 TESTED_S = 600
 """A bad level is accepted once it has lasted this long without treatment."""
 LASTING_S = 6 * 3600
@@ -48,8 +48,8 @@ Cell = tuple[int, int]
 class Monitor:
     def __init__(self, clusters: int, signals: list[Signal], now_s: float, takes_over: bool) -> None:
         shape = clusters, len(signals)
-        self.bars = Bars(clusters, signals)
-        self.traffic = Traffic(clusters, self.bars.traffic, takes_over)
+        self.thresholds = Thresholds(clusters, signals)
+        self.traffic = Traffic(clusters, self.thresholds.traffic, takes_over)
         self._only_clears = np.array([signal.only_clears for signal in signals], bool)
         self.bad = np.zeros(shape, bool)
         self.began_s, self.last_bad_s = np.full(shape, now_s), np.full(shape, now_s)
@@ -75,7 +75,7 @@ class Monitor:
         self.untreated_harm_s = np.full(shape, -np.inf)
         """When it was last bad, or well on the way, with no treatment to blame."""
         self._level, self.worst = np.full(shape, np.nan), np.zeros(shape)
-        """Of late, and at its furthest from usual in this spell."""
+        """Of late, and at its furthest from usual in this episode."""
         self._lowest, self._fell_s = np.zeros(shape), np.full(shape, -np.inf)
         """Since its worst, in steps of a tenth, and when it took the last."""
         self._bad_untreated_s, self._bad_untreated = np.zeros(shape), np.zeros((3, *shape))
@@ -87,15 +87,15 @@ class Monitor:
         self._accepted_s, self._tested_s = np.full(shape, -np.inf), np.zeros(shape)
         """When a level was last accepted, and its age when it was last seen without treatment."""
         self._excused_until_s = np.full(shape, -np.inf)
-        """Treatment began in a bad spell, and may yet end it."""
-        self._passed = np.full((HABIT_SPELLS, 2, *shape), -np.inf)
-        """The end and the length of the latest bad spells that passed by themselves."""
+        """Treatment began in a bad episode, and may yet end it."""
+        self._passed = np.full((HABIT_EPISODES, 2, *shape), -np.inf)
+        """The end and the length of the latest bad episodes that passed by themselves."""
         self.left_usual_s = np.full(shape, now_s)
-        """When it was last near what is usual, before its latest spell."""
+        """When it was last near what is usual, before its latest episode."""
         self._absent_untreated_s = np.full(shape, -np.inf)
         """When it last had only `None` with no treatment to blame. For `ABSENT_S` that is its nature."""
         self.mistaken = np.zeros(shape, bool)
-        """Its spell was bad only by a level that proved not to be usual."""
+        """Its episode was bad only by a level that proved not to be usual."""
 
     @property
     def calm(self) -> Flags:
@@ -104,7 +104,7 @@ class Monitor:
     @property
     def is_blind(self) -> bool:
         """No cluster reports anything."""
-        return bool((self._quiet_s[:, ~self.bars.traffic] > SETTLED_S).all())
+        return bool((self._quiet_s[:, ~self.thresholds.traffic] > SETTLED_S).all())
 
     @property
     def unreported(self) -> Flags:
@@ -117,7 +117,7 @@ class Monitor:
 
     def silence_s(self, row: int) -> float:
         """Since the cluster's last measurement."""
-        quiet_s = self._quiet_s[row, ~self.bars.traffic]
+        quiet_s = self._quiet_s[row, ~self.thresholds.traffic]
         return float(quiet_s.min()) if quiet_s.size else 0
 
     def eased_s(self, cell: Cell) -> float:
@@ -132,30 +132,33 @@ class Monitor:
     @property
     def suffering(self) -> Flags:
         """Bad, or well on the way. Traffic goes some of the way between any two reports."""
-        return np.asarray(self.bad | (self._score_s >= self._full_s * (1 + self.bars.traffic) / 3))
+        return np.asarray(self.bad | (self._score_s >= self._full_s * (1 + self.thresholds.traffic) / 3))
 
     @property
     def grave(self) -> Flags:
         """Past a limit, or ten times as bad as usual."""
-        return np.asarray(self._beyond(self.bars.grave_bar) > 0)
+        return np.asarray(self._beyond(self.thresholds.grave_threshold) > 0)
 
     @property
     def severe(self) -> Flags:
         """Grave, where what is usual is beyond doubt."""
-        return np.asarray(self.grave & self.bars.learned & ~self.bars.lowered)
+        return np.asarray(self.grave & self.thresholds.learned & ~self.thresholds.lowered)
 
     @property
     def stays_severe(self) -> Flags:
         """By a fresh report. Traffic that has left a cluster for good gives treatment nobody to harm."""
         return np.asarray(
-            self.severe & (self._quiet_s <= TESTED_S) & ~self.bars.traffic & ~self.bars.presence
+            self.severe & (self._quiet_s <= TESTED_S) & ~self.thresholds.traffic & ~self.thresholds.presence
         )
 
     @property
     def needs_control(self) -> Flags:
-        """To know what is usual. Only treatment has shown it, or only one minute, which may hold a stray."""
-        bars = self.bars
-        return np.asarray((bars.only_treated | bars.unchecked) & bars.measured & ~bars.is_spotless)
+        """To know what is usual. Only treatment has shown it, or only one minute, which may hold an
+        outlier."""
+        thresholds = self.thresholds
+        return np.asarray(
+            (thresholds.only_treated | thresholds.unchecked) & thresholds.measured & ~thresholds.is_spotless
+        )
 
     @property
     def _may_be_absent(self) -> Flags:
@@ -164,7 +167,7 @@ class Monitor:
     def fading(self, washout_s: float) -> Flags:
         """It has fallen from its worst, and has not stopped falling."""
         lately = self._fell_s > self._looked_s - max(FADING_S, FADING_SHARE * washout_s)
-        return np.asarray(lately & (self._beyond(self.bars.usual) < 0.9 * self.worst))
+        return np.asarray(lately & (self._beyond(self.thresholds.usual) < 0.9 * self.worst))
 
     @property
     def slowed(self) -> Flags:
@@ -174,13 +177,15 @@ class Monitor:
 
     @property
     def mended(self) -> Flags:
-        """Not just within the bar, but near what is usual."""
-        return np.asarray(~(self._beyond(self.bars.usual) > self.bars.gap / 4))
+        """Not just within the threshold, but near what is usual."""
+        return np.asarray(~(self._beyond(self.thresholds.usual) > self.thresholds.gap / 4))
 
     @property
     def halfway(self) -> Flags:
-        """From what is usual to the bar. Traffic is too lumpy to say."""
-        return np.asarray((self._beyond(self.bars.usual) > self.bars.gap / 2) & ~self.bars.traffic)
+        """From what is usual to the threshold. Traffic is too bursty to say."""
+        return np.asarray(
+            (self._beyond(self.thresholds.usual) > self.thresholds.gap / 2) & ~self.thresholds.traffic
+        )
 
     def habit_s(self, cell: Cell) -> float:
         """How long its harms tend to last, if it often has some that pass by themselves."""
@@ -190,44 +195,47 @@ class Monitor:
 
     @property
     def flickers(self) -> Flags:
-        """Its spells pass, but keep coming under treatment alone, and their mean is past the bar."""
+        """Its episodes pass, but keep coming under treatment alone, and their mean is past the threshold."""
         again = self._passed[-2, 0] > self._looked_s - TESTED_S
-        beyond = self.bars.sign * (over(*self._while_treated) - self.bars.bar) > 0
+        beyond = self.thresholds.sign * (over(*self._while_treated) - self.thresholds.threshold) > 0
         alone = self.untreated_harm_s < self._looked_s - TESTED_S
-        return np.asarray(again & beyond & alone & ~self.bars.traffic)
+        return np.asarray(again & beyond & alone & ~self.thresholds.traffic)
 
     def together_beyond_limit(self, rows: Flags, column: int) -> bool:
         """Of those that still report. What a drained cluster last said would dilute the others for ever."""
         total, divisor = self._recent[:, rows & (self._quiet_s[:, column] <= SETTLED_S), column].sum(axis=1)
-        return bool(self.bars.sign[column] * (total - self.bars.limit[column] * divisor) > 0)
+        return bool(self.thresholds.sign[column] * (total - self.thresholds.limit[column] * divisor) > 0)
 
     def has_moved(self, column: int) -> bool:
         """Most of the traffic that clusters lack has turned up in the others, so it does not hang."""
-        gains = np.nan_to_num(self._level[:, column] - self.bars.usual[:, column])
+        gains = np.nan_to_num(self._level[:, column] - self.thresholds.usual[:, column])
         lacking = self.suffering[:, column]
-        return bool(self.bars.traffic[column] and gains[~lacking].sum() > -gains[lacking].sum() / 2)
+        return bool(self.thresholds.traffic[column] and gains[~lacking].sum() > -gains[lacking].sum() / 2)
 
     def share_as_bad(self, reading: Floats, cell: Cell) -> float:
         """At least this share of the time in a reading was as bad as now. NaN if it is empty."""
         return float(
-            over(self.bars.sign * (over(*reading[:2]) - self.bars.bar), self._beyond(self.bars.bar))[cell]
+            over(
+                self.thresholds.sign * (over(*reading[:2]) - self.thresholds.threshold),
+                self._beyond(self.thresholds.threshold),
+            )[cell]
         )
 
     def recall(self, typical: Floats, is_fresh: bool = False) -> None:
         """Take a reading from the past as what is usual."""
-        self.bars.recall(typical)
+        self.thresholds.recall(typical)
         self.traffic.recall(over(*self.traffic.of(typical[:2])), is_fresh)
 
     def recall_before(self, before: Before) -> None:
         self.recall(before.typical(), before.is_fresh)
-        self.bars.doubt(before.overruled())
-        self.bars.may_be_a_stray = before.may_be_a_stray()
-        if self.bars.traffic.any():
+        self.thresholds.doubt(before.overruled())
+        self.thresholds.may_be_an_outlier = before.may_be_an_outlier()
+        if self.thresholds.traffic.any():
             self.traffic.recall_bins(before.bins())
 
     def take_over(self, old: "Monitor", cells: Cells) -> None:
         """What is usual, from the watch over an earlier version of the experiment."""
-        self.bars.take_over(old.bars, cells)
+        self.thresholds.take_over(old.thresholds, cells)
         self._absent_untreated_s = cells.moved(old._absent_untreated_s, -np.inf)
         self.traffic.take_over(old.traffic, cells)
 
@@ -235,8 +243,8 @@ class Monitor:
     def levels_known(self) -> tuple[int, ...]:
         """It changes when `levels` do by more than a drift."""
         known = (
-            ~np.isnan(self.bars.usual),
-            self.bars.lowered,
+            ~np.isnan(self.thresholds.usual),
+            self.thresholds.lowered,
             ~np.isnan(self._accepted),
             self.worst_unaided,
             self.warms_up,
@@ -247,46 +255,48 @@ class Monitor:
     def levels(self) -> Floats:
         """What is usual or accepted, by part, cluster and signal, for the watch that takes over."""
         rates, *of_traffic = (
-            np.where(self.bars.traffic, self.traffic.by_signal(each), np.nan)
+            np.where(self.thresholds.traffic, self.traffic.by_signal(each), np.nan)
             for each in self.traffic.levels()
         )
         accepted = self._accepted, self._accepted_from_s, self._accepted_s, self._tested_s
         causes = self._absent_untreated_s, self.worst_unaided, self.warms_up
-        return np.concatenate([[rates, *accepted], self.bars.levels(), causes, *self._passed, of_traffic])
+        return np.concatenate(
+            [[rates, *accepted], self.thresholds.levels(), causes, *self._passed, of_traffic]
+        )
 
     def restore(self, levels: Floats, is_fresh: bool) -> None:
         """From `levels`, with NaN for a cell that is new. Older formats lack the last parts."""
         levels = np.pad(
             levels, [(0, len(self.levels()) - len(levels)), (0, 0), (0, 0)], constant_values=np.nan
         )
-        first, of_bars, causes, passed, of_traffic = np.split(
-            levels, np.cumsum([5, len(self.bars.levels()), 3, 2 * HABIT_SPELLS])
+        first, of_thresholds, causes, passed, of_traffic = np.split(
+            levels, np.cumsum([5, len(self.thresholds.levels()), 3, 2 * HABIT_EPISODES])
         )
         rates, accepted, from_s, accepted_s, tested_s = first
         self.traffic.restore(self.traffic.of(np.array([rates, *of_traffic])), is_fresh)
         cells = ~np.isnan(accepted)
         self._accepted[cells], self._accepted_from_s[cells] = accepted[cells], from_s[cells]
         self._accepted_s[cells], self._tested_s[cells] = accepted_s[cells], tested_s[cells]
-        self.bars.restore(of_bars)
+        self.thresholds.restore(of_thresholds)
         self._absent_untreated_s = np.fmax(self._absent_untreated_s, causes[0])
         self.worst_unaided = np.fmax(self.worst_unaided, causes[1])
         self.warms_up |= (causes[2] == 1).any(axis=0)
         self._passed = np.where(np.isnan(passed), -np.inf, passed).reshape(self._passed.shape)
 
     def scores(self) -> Floats:
-        """How far each spell has come, by part, cluster and signal.
+        """How far each episode has come, by part, cluster and signal.
 
         Traffic counts only once it is bad, since a watch that sees only moments misses whole reports.
         """
         return np.array(
-            [self.bad, self._score_s * (self.bad | ~self.bars.traffic), self.began_s, self.last_bad_s]
+            [self.bad, self._score_s * (self.bad | ~self.thresholds.traffic), self.began_s, self.last_bad_s]
         )
 
     def restore_scores(self, scores: Floats) -> None:
         """From `scores`, with NaN for a cell that is new."""
         known = ~np.isnan(scores[0])
         self.bad[known], self._score_s[known], self.began_s[known], self.last_bad_s[known] = scores[:, known]
-        self.found_bad &= ~(scores[1] > 0)  # The last watch saw when those spells began.
+        self.found_bad &= ~(scores[1] > 0)  # The last watch saw when those episodes began.
 
     def assume_bad(self, row: int, column: int, began_s: float, eased_s: float = 0) -> None:
         self.bad[row, column], self._score_s[row, column] = True, self._full_s[row, column] - eased_s
@@ -310,24 +320,24 @@ class Monitor:
         self._inherit(treated[:, None] & (self._bad_untreated_s > 0))
         self._quiet_s += passed_s
         self._recent *= np.where(heard, np.exp(-self._quiet_s.clip(0, 600) / RECENT_S), 1)
-        self._recent += (plausible := self.bars.without_strays(reading))
+        self._recent += (plausible := self.thresholds.without_outliers(reading))
         self._level = over(*self._recent)
         self._while_treated[:, treated] *= np.exp(-passed_s / FLICKER_S)
         self._while_treated[:, treated] += plausible[:, treated]
         settled = (~treated & (now_s - flipped_s >= SETTLED_S))[:, None]
-        self.bars.set_for(reading, squares, treated, self.calm, self.traffic, passed_s)
+        self.thresholds.set_for(reading, squares, treated, self.calm, self.traffic, passed_s)
         self._accept(settled)
 
         requests, worked_s = self.traffic.of(reading[:2])
         self.traffic.hear(requests, worked_s, self.unreported)
         self._full_s = np.where(
-            self.bars.traffic & ~self.bad, self.traffic.by_signal(self.traffic.score_s), self._full_s
+            self.thresholds.traffic & ~self.bad, self.traffic.by_signal(self.traffic.score_s), self._full_s
         )
-        was_calm = self.calm & ~self.bars.traffic
+        was_calm = self.calm & ~self.thresholds.traffic
         self._score_s = (self._score_s + self._credit_s(reading)).clip(0, self._full_s)
-        self._score_s[self.bars.unwatched | self._may_be_absent] = 0
+        self._score_s[self.thresholds.unwatched | self._may_be_absent] = 0
         self._clear_saved_work()
-        missing_s = worked_s - over(requests * self._slowdown(), self.traffic.of(self.bars.bar))
+        missing_s = worked_s - over(requests * self._slowdown(), self.traffic.of(self.thresholds.threshold))
         self._unexplained_s = (self._unexplained_s + np.nan_to_num(missing_s)).clip(0, self.traffic.score_s)
         self._quiet_s[heard] = 0
         full, calm, was_bad = self._score_s >= self._full_s, self.calm, self.bad
@@ -338,50 +348,50 @@ class Monitor:
         self._bad_untreated_s = (self._bad_untreated_s + passed_s) * (self.bad & settled)
         kept = np.exp(-2 * passed_s / TESTED_S)
         self._bad_untreated = (self._bad_untreated * kept + reading) * (self.bad & settled)
-        self.found_bad &= ~(heard & calm & ~np.isnan(self.bars.bar))
+        self.found_bad &= ~(heard & calm & ~np.isnan(self.thresholds.threshold))
         self._note_causes(was_bad, treated[:, None], flipped_s[:, None])
         blameless = self.unaided | (self._bad_untreated_s >= TESTED_S)
-        self._absent_untreated_s[self.bars.presence & blameless] = now_s
+        self._absent_untreated_s[self.thresholds.presence & blameless] = now_s
         self.began_s[calm] = now_s
         self.left_usual_s[calm & ~was_bad & self.mended] = now_s
-        lasts = (self._tested_s >= LASTING_S) & np.isnan(self.bars.limit)
+        lasts = (self._tested_s >= LASTING_S) & np.isnan(self.thresholds.limit)
         passing = ~np.isnan(self._accepted) & ~lasts
-        self.bars.learn(reading, treated, calm & ~passing, self.bad | passing, passed_s)
-        undone = self.bars.reconsider(reading, treated[:, None], settled & ~passing, calm, passed_s)
+        self.thresholds.learn(reading, treated, calm & ~passing, self.bad | passing, passed_s)
+        undone = self.thresholds.reconsider(reading, treated[:, None], settled & ~passing, calm, passed_s)
         self.mistaken = undone | (self.mistaken & was_bad)
         self.traffic.learn(requests, worked_s, passed_s, *self.traffic.of(np.array([calm, self.bad])) > 0)
 
     def _clear_saved_work(self) -> None:
         """See `Signal.only_clears`."""
-        holds = self._only_clears & self.calm & (self.bars.usual >= LEAST_TELLING_RATE)
-        self._score_s[holds.any(axis=1)[:, None] & self.bars.traffic] = 0
+        holds = self._only_clears & self.calm & (self.thresholds.usual >= LEAST_TELLING_RATE)
+        self._score_s[holds.any(axis=1)[:, None] & self.thresholds.traffic] = 0
 
     def _slowdown(self) -> Floats:
         """By row of `traffic`, the most times its usual level that anything like a latency is."""
-        like_latency = (self.bars.sign > 0) & ~self.bars.is_share
-        risen = over(self._level, self.bars.usual * like_latency)
+        like_latency = (self.thresholds.sign > 0) & ~self.thresholds.is_share
+        risen = over(self._level, self.thresholds.usual * like_latency)
         return np.asarray(np.fmax.reduce(risen, axis=1, initial=1).repeat(self.traffic.counts))
 
-    def _beyond(self, bar: Floats) -> Floats:
-        return np.asarray(self.bars.sign * (self._level - bar))
+    def _beyond(self, threshold: Floats) -> Floats:
+        return np.asarray(self.thresholds.sign * (self._level - threshold))
 
     def _credit_s(self, reading: Floats) -> Floats:
-        bars, most_s = self.bars, np.minimum(self._quiet_s, MOST_CREDIT_S)
-        credit_s = (FULL_S / FULL_EVENTS * bars.events_beyond(reading)).clip(-most_s, most_s)
-        # Many measurements show which side of the bar they are on, however near to it.
-        is_plain = (reading[2] >= PLAIN_MEASUREMENTS) & bars.is_smooth
+        thresholds, most_s = self.thresholds, np.minimum(self._quiet_s, MOST_CREDIT_S)
+        credit_s = (FULL_S / FULL_EVENTS * thresholds.events_beyond(reading)).clip(-most_s, most_s)
+        # Many measurements show which side of the threshold they are on, however near to it.
+        is_plain = (reading[2] >= PLAIN_MEASUREMENTS) & thresholds.is_smooth
         credit_s = np.copysign(np.maximum(np.abs(credit_s), is_plain * most_s / 4), credit_s)
         # A limit is on the mean, so harm that comes and goes adds up for as long as that is past it.
-        adds_up = ~np.isnan(bars.limit) & ~self.bad & (self._beyond(bars.bar) > 0)
+        adds_up = ~np.isnan(thresholds.limit) & ~self.bad & (self._beyond(thresholds.threshold) > 0)
         credit_s = np.where(adds_up, credit_s.clip(0), credit_s)
         # Traffic arrives in batches, and one batch makes up for all the silence before it.
-        missing_s = reading[1] - over(reading[0], bars.bar)
+        missing_s = reading[1] - over(reading[0], thresholds.threshold)
         missing_s += self._full_s * self.traffic.by_signal(self.traffic.silent)
-        credit_s = np.where(bars.traffic, missing_s, credit_s)
+        credit_s = np.where(thresholds.traffic, missing_s, credit_s)
         return np.where(np.isnan(credit_s) | (reading[2] <= 0), 0, credit_s)
 
     def _note_course(self, calm: Flags) -> None:
-        beyond = self._beyond(self.bars.usual)
+        beyond = self._beyond(self.thresholds.usual)
         anew, fell = calm | (beyond >= self.worst), beyond < 0.9 * self._lowest
         self.worst = np.where(calm, 0, np.fmax(self.worst, beyond))
         self._lowest = np.where(anew, self.worst, np.where(fell, beyond, self._lowest))
@@ -389,11 +399,11 @@ class Monitor:
 
     def _note_size(self, reading: Floats, calm: Flags) -> None:
         """A share's is in points, and any other's in times its usual level."""
-        bars = self.bars
+        thresholds = self.thresholds
         self._since_calm = (self._since_calm + reading[:2]) * ~calm
         if (is_full := self._score_s >= self._full_s).any():
-            usual = np.where(np.isnan(bars.usual), bars.bar, bars.usual)
-            unit = np.where(bars.is_share | (usual == 0), 1, np.abs(usual))
+            usual = np.where(np.isnan(thresholds.usual), thresholds.threshold, thresholds.usual)
+            unit = np.where(thresholds.is_share | (usual == 0), 1, np.abs(usual))
             size = np.nan_to_num(np.abs(over(*self._since_calm) - usual) / unit).clip(0, 1e6)
             self.size = np.where(is_full, size, self.size)
 
@@ -407,7 +417,7 @@ class Monitor:
         self.unaided = (began & began_untreated & blameless) | (ended & treated_throughout)
         unseen = self._reported_s[:, None] <= self.began_s + MOST_CREDIT_S
         unseen |= self.traffic.by_signal(self.traffic.catching_up) > 0
-        self.unaided &= ~(self.bars.traffic & unseen)  # A cut shows nothing about hangs.
+        self.unaided &= ~(self.thresholds.traffic & unseen)  # A cut shows nothing about hangs.
         self.worst_unaided = np.maximum(self.worst_unaided, self.size * self.unaided)
         self.warms_up |= (ended & treated_throughout & (self.began_s < flipped_s + 2 * SETTLED_S)).any(axis=0)
         self._note_passed(ended & (began_untreated | treated_throughout), self.last_bad_s - self.began_s)
@@ -418,32 +428,36 @@ class Monitor:
             self._passed[-1, 0, passed], self._passed[-1, 1, passed] = self._looked_s, lengths_s[passed]
 
     def _inherit(self, cells: Flags) -> None:
-        """Treatment has begun in a bad spell. Traffic comes and goes, so a lull is accepted untested."""
+        """Treatment has begun in a bad episode. Traffic comes and goes, so a lull is accepted untested."""
         if not cells.any():
             return
-        far = self.severe & self.bars.is_worse(self._level, self.bars.bar, FACTOR) & ~self.bars.traffic
+        far = (
+            self.severe
+            & self.thresholds.is_worse(self._level, self.thresholds.threshold, FACTOR)
+            & ~self.thresholds.traffic
+        )
         tested = self._bad_untreated_s >= np.where(far, LASTING_S - TESTED_S, TESTED_S)
-        self._excused_until_s[cells & ~tested & ~self.bars.traffic] = self._looked_s + SETTLED_S
-        cells = cells & (tested | self.bars.traffic)
-        anew = cells & ((self.began_s > self._accepted_s + TESTED_S) | self.bars.traffic)
+        self._excused_until_s[cells & ~tested & ~self.thresholds.traffic] = self._looked_s + SETTLED_S
+        cells = cells & (tested | self.thresholds.traffic)
+        anew = cells & ((self.began_s > self._accepted_s + TESTED_S) | self.thresholds.traffic)
         self._accepted[cells], self._accepted_from_s[anew] = self._level[cells], self.began_s[anew]
         self._tested_s[cells] = self._looked_s - self._accepted_from_s[cells]
-        self._accepted[relearned := cells & tested & self.bars.traffic] = np.nan
+        self._accepted[relearned := cells & tested & self.thresholds.traffic] = np.nan
         self.traffic.forget(self.traffic.of(relearned) > 0)
         # Where nothing is usual now, the first looks at treatment would be, whatever it did.
-        unknown = self._bad_untreated * (relearned | (cells & np.isnan(self.bars.bar)))
-        self.recall(np.where(self.bars.is_share, unknown.round(), unknown))
+        unknown = self._bad_untreated * (relearned | (cells & np.isnan(self.thresholds.threshold)))
+        self.recall(np.where(self.thresholds.is_share, unknown.round(), unknown))
         self.bad[cells], self._score_s[cells], self.began_s[cells] = False, 0, self._looked_s
 
     def _accept(self, settled: Flags) -> None:
         if (accepted := ~np.isnan(self._accepted)).any():
-            age_s, traffic = self._looked_s - self._accepted_from_s, self.bars.traffic
-            ended = accepted & ~(self._beyond(self.bars.bar) > 0)
+            age_s, traffic = self._looked_s - self._accepted_from_s, self.thresholds.traffic
+            ended = accepted & ~(self._beyond(self.thresholds.threshold) > 0)
             self._note_passed(ended, age_s)
             self._accepted_s[accepted] = self._looked_s
             self._tested_s = np.where(accepted & settled & ~traffic, age_s, self._tested_s)
             expired = age_s - self._tested_s >= np.where(traffic, TESTED_S, ACCEPTED_PER_AGE * self._tested_s)
             # What is left of it may be treatment's.
-            eased = self.bars.is_worse(self._accepted, self._level, EASED_FACTOR) & ~traffic
+            eased = self.thresholds.is_worse(self._accepted, self._level, EASED_FACTOR) & ~traffic
             self._accepted[ended | expired | eased] = np.nan
-            self.bars.accept(self._accepted)
+            self.thresholds.accept(self._accepted)

@@ -36,11 +36,11 @@ def patience_us(
     least_us = 0 if has_returned or may_be_old else LEAST_HARM_US
     if reach < MUCH_TRAFFIC and not (is_grave or has_returned):
         least_us = LEAST_LOCAL_HARM_US
-    if monitor.bars.traffic[cell[1]]:
+    if monitor.thresholds.traffic[cell[1]]:
         least_us = max(least_us, SILENCE_S * SECOND_US)
         if in_washout and monitor.slowed[cell[0]] and not is_grave:
             return math.inf  # Callers that wait for a cold cache send less. Its own signal judges that.
-    elif not math.isnan(monitor.bars.limit[cell[1]]):
+    elif not math.isnan(monitor.thresholds.limit[cell[1]]):
         least_us = 0
     elif in_washout and (warms_up or not any(_was_no_cold_start(each, washout_us) for each in earlier)):
         # A cold cache is what a washout is for. It is bad at first, and then steadily less so.

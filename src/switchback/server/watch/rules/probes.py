@@ -22,7 +22,9 @@ from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
+from switchback.schedule.suspensions import FIRST_STAKE as FIRST_STAKE
 from switchback.schedule.suspensions import Probe, Suspension
+from switchback.schedule.suspensions import is_promising as is_promising
 from switchback.spans import Span, Spans, length
 
 FALSE_HALTS = 0.01
@@ -30,10 +32,7 @@ BLUR_US = 15 * SECOND_US
 """Times are known no better than this, since nodes report every ten seconds."""
 ALIKE_SIZES, ALIKE_AGES, ALIKE_SHARES = 1.5, 3, 4
 """Two harms that differ by more than such a factor are not the same harm."""
-FIRST_STAKE = 0.4
 SHORTEST_WINDOW_US, LONGEST_WINDOW_US = 90 * SECOND_US, 48 * 60 * MINUTE_US
-SLOWEST_HEALING_US = 25 * MINUTE_US
-"""Harm that outlasts treatment by more, on average, looks too much like an incident for long rests."""
 LASTING_US = 2 * MINUTE_US, 30 * MINUTE_US
 """A recovery is bet on after the first, and counts for no more than the second."""
 MOST_SCHEDULED = 20
@@ -75,13 +74,6 @@ def is_familiar(one: Suspension, others: Sequence[Suspension]) -> bool:
     """Two harms of about its size, or greater, have been tested and dismissed."""
     same = (each for each in others if (each.trip, each.arm, each.stage) == (one.trip, one.arm, "dismissed"))
     return sum(not each.unreported and each.probe.size * ALIKE_SIZES >= one.probe.size for each in same) >= 2
-
-
-def is_promising(probe: Probe) -> bool:
-    """Enough to be worth long rests, in every cluster. One among many incidents has too small a stake."""
-    times = len(probe.ages_us)
-    stands_out = probe.odds >= FIRST_STAKE / 4 and probe.harm_us <= SLOWEST_HEALING_US * times
-    return (stands_out or times > 3) and not probe.comes_anyway
 
 
 def is_proven(one: Suspension) -> bool:

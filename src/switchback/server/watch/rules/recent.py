@@ -17,9 +17,9 @@ from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import Suspension, Trip, Version
-from switchback.server.watch.rules.bars import FACTOR, LEAST_SHARE_CHANGE
 from switchback.server.watch.rules.comparisons import RECENT_BLOCKS, KeptWindows, follows_the_coin
 from switchback.server.watch.rules.signals import REQUESTS, Flags, Floats, Signal, Totals, signals_of
+from switchback.server.watch.rules.thresholds import FACTOR, LEAST_SHARE_CHANGE
 from switchback.server.watch.rules.traffic import LEAST_TELLING_RATE, VANISHED_FACTOR
 from switchback.wire.stamp import Arm
 
@@ -81,8 +81,8 @@ class RecentBlocks:
         self._blocks = {block: window for block, window in self._blocks.items() if block >= first}
         for block in self._measurements.keys() - self._blocks.keys():
             del self._measurements[block]
-        if not self._blocks or self.version.experiment.is_screening:
-            return None
+        if not self._blocks or self.version.experiment.is_screening or self.version.experiment.launch:
+            return None  # No coin gave a launch its arms.
         arms, values = self._with_all_requests(first)
         trips = []
         for column, signal in enumerate(self._signals):
@@ -113,7 +113,7 @@ class RecentBlocks:
                     found[name] = Suspension(
                         trip=signal.trip,
                         from_us=now_us,
-                        witness=list(self._rows)[row],
+                        worst_cluster=list(self._rows)[row],
                         treated_us=began_us,
                         harmed_us=began_us,
                         arm=arm,
@@ -132,12 +132,13 @@ class RecentBlocks:
         return holds
 
     def _with_all_requests(self, first: int) -> tuple[NDArray[np.int8], Floats]:
-        """A request that does not record the primary is still traffic."""
+        """A request that does not record the primary is still traffic. No coin gave a quiet block its arm."""
         arms, values = self._stacked(first)
         measurements = np.transpose([self._measurements[first + block] for block in range(arms.shape[1])])
         for column, signal in enumerate(self._signals):
             if REQUESTS in signal.counted:
                 values[:, :, column, 0] = np.maximum(values[:, :, column, 0], measurements)
+        values[:, [self.version.experiment.is_quiet(first + at) for at in range(arms.shape[1])]] = 0
         return arms, values
 
     def _stacked(self, first: int) -> tuple[NDArray[np.int8], Floats]:
@@ -162,9 +163,9 @@ def _bad_blocks(signal: Signal, values: Floats) -> tuple[Flags, Flags]:
     usual = np.array(
         [[np.median(row[has]) if has.any() else 0] for row, has in zip(levels, seen, strict=True)]
     )
-    bar = usual * float(VANISHED_FACTOR if signal.is_traffic else FACTOR) ** signal.sign
+    threshold = usual * float(VANISHED_FACTOR if signal.is_traffic else FACTOR) ** signal.sign
     beyond = signal.sign * (levels - usual) > _accepted(signal, values[..., 0], values[..., 1], usual)
-    return seen, seen & (signal.sign * (levels - bar) > 0) & beyond & (usual >= 0)
+    return seen, seen & (signal.sign * (levels - threshold) > 0) & beyond & (usual >= 0)
 
 
 def _singles_out(bad: Flags, arms: NDArray[np.int8], arm: int) -> bool:

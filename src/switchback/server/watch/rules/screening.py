@@ -80,11 +80,11 @@ class ScreenSuspender(Suspender):
 
     def _running(self, suspensions: list[Suspension]) -> Iterator[tuple[int, str, Flags]]:
         """Each candidate, with the clusters whose reports may be of it now."""
-        exposure = self.exposure
+        on_treatment = self.on_treatment
         for arm, name in list(enumerate(self._experiment.arms))[1:]:
             own = [one for one in suspensions if one.candidate == name and one.until_us is None]
             withdrawn = np.array([any(one.covers(cluster) for one in own) for cluster in self._clusters])
-            yield arm, name, ((exposure.arms == arm) | exposure.is_blurred) & ~withdrawn
+            yield arm, name, ((on_treatment.arms == arm) | on_treatment.is_blurred) & ~withdrawn
 
     def _suspend(
         self, suspensions: list[Suspension], arm: int, name: str, rows: Flags, column: int, now_us: int
@@ -99,7 +99,7 @@ class ScreenSuspender(Suspender):
         last = earlier[-1] if earlier and stage_of(earlier[-1]) != "dismissed" else None
         is_local = suffering.sum() == 1 and last is None
         one = self._proposed(cell, (self._clusters[cell[0]],) if is_local else (), reach, now_us)
-        if self.exposure.is_blurred:
+        if self.on_treatment.is_blurred:
             one = replace(one, treated_us=(last and last.until_us) or self._experiment.start_us)
         payoff = self._unlikeliness(one, last, suffering, column)
         ages_us = *(last.probe.ages_us[-7:] if last else ()), *[age_us(one)] * (payoff > 1)
@@ -123,10 +123,10 @@ class ScreenSuspender(Suspender):
             last and last.until_us and 0 <= one.harmed_us - last.until_us + BLUR_US <= 2 * BLUR_US
         )
         payoff = arms if came_back_with_it else LEAST_PAYOFF
-        if self.exposure.is_blurred:
+        if self.on_treatment.is_blurred:
             return payoff
         fresh = monitor.suffering[:, column] & (
-            monitor.began_s[:, column] * SECOND_US >= self.exposure.flipped_us - BLUR_US
+            monitor.began_s[:, column] * SECOND_US >= self.on_treatment.flipped_us - BLUR_US
         )
         chance = float(bdtrc((own & fresh).sum() - 1, fresh.sum(), 1 / arms))
         return max(payoff, round(1 / max(chance, 1 / PROVEN_ODDS), 3))

@@ -17,17 +17,17 @@ def has_recurred(one: Suspension, others: Iterable[Suspension]) -> bool:
     """
     since_us = one.from_us - LASTING_S * SECOND_US
     return any(
-        each.unreported and each.covers(one.witness) and since_us < (each.until_us or 0) <= one.from_us
+        each.unreported and each.covers(one.worst_cluster) and since_us < (each.until_us or 0) <= one.from_us
         for each in others
     )
 
 
-def with_a_reporting_witness(one: Suspension, monitor: Monitor, rows: Mapping[str, int]) -> Suspension:
-    """A trial that its witness has left begins again in the other cluster that showed the harm."""
-    witness, second = rows.get(one.witness), rows.get(one.probe.second_witness)
+def with_a_reporting_worst_cluster(one: Suspension, monitor: Monitor, rows: Mapping[str, int]) -> Suspension:
+    """A trial that its worst cluster has left begins again in the other cluster that showed the harm."""
+    worst_cluster, second = rows.get(one.worst_cluster), rows.get(one.probe.second_worst_cluster)
     if one.stage != "on_trial" or second is None or monitor.silence_s(second):
         return one
-    if witness is not None and monitor.silence_s(witness) * SECOND_US < FLIP_US:
+    if worst_cluster is not None and monitor.silence_s(worst_cluster) * SECOND_US < FLIP_US:
         return one
-    probe = replace(one.probe, second_witness=one.witness, heard_from_us=None)
-    return replace(one, witness=one.probe.second_witness, probe=probe)
+    probe = replace(one.probe, second_worst_cluster=one.worst_cluster, heard_from_us=None)
+    return replace(one, worst_cluster=one.probe.second_worst_cluster, probe=probe)

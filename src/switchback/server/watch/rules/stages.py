@@ -10,8 +10,8 @@
     proven       The experiment halts.
 
 Only `waited_out` resumes treatment into harm, and never into severe harm, nor while no cluster reports.
-Silence clears nothing: a harm whose witness has fallen silent stays on trial until it has been seen not to
-return. A suspension for what the watch lacks (`Trip.lacks`) is never proven.
+Silence clears nothing: a harm whose worst cluster has fallen silent stays on trial until it has been seen not
+to return. A suspension for what the watch lacks (`Trip.lacks`) is never proven.
 """
 
 from typing import Literal

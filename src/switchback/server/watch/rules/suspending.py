@@ -16,13 +16,13 @@ from msgspec.structs import replace
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.suspensions import Probe, Suspension, Trip
-from switchback.schedule.versions import History, Version
+from switchback.schedule.versions import ExperimentRecord, Version
 from switchback.server.watch.rules import neighbours, probes, silence
 from switchback.server.watch.rules.cells import Cells
-from switchback.server.watch.rules.exposure import Exposure
 from switchback.server.watch.rules.first_moment import FirstMoment
 from switchback.server.watch.rules.learning import LEARNING_US, to_learn_what_is_usual
 from switchback.server.watch.rules.monitor import LASTING_S, TESTED_S, Cell, Monitor
+from switchback.server.watch.rules.on_treatment import OnTreatment
 from switchback.server.watch.rules.patience import FLIP_US, MUCH_TRAFFIC, UNEXPECTED_US, patience_us
 from switchback.server.watch.rules.probes import BLUR_US, age_us, is_prompt, lag_us
 from switchback.server.watch.rules.signals import Flags, Floats, signals_of
@@ -56,10 +56,10 @@ class Decision(NamedTuple):
 
 class Suspender:
     def __init__(self, version: Version, now_us: int) -> None:
-        self.exposure = Exposure(version)
+        self.on_treatment = OnTreatment(version)
         self.signals = signals_of(version.experiment)
         self._experiment = version.experiment
-        self._clusters = list(self.exposure.rows)
+        self._clusters = list(self.on_treatment.rows)
         self._columns = {
             signal.trip: column for column, signal in enumerate(self.signals) if not signal.only_clears
         }
@@ -70,7 +70,7 @@ class Suspender:
         """By cluster, the latest that one of its nodes has told of."""
         self.has_recalled = False
         """It has been given all that is stored of what is usual."""
-        self._neighbours: Sequence[History] = ()
+        self._neighbours: Sequence[ExperimentRecord] = ()
         self._known_until_us: float = 0
         """The monitor has yet to learn of the harm of suspensions that began after this."""
 
@@ -81,8 +81,8 @@ class Suspender:
             return False
         if signals_of(experiment) != self.signals or experiment.winner != self._experiment.winner:
             return False
-        if version.digest != self.exposure.version.digest:
-            self.exposure, self._experiment = Exposure(version), experiment
+        if version.digest != self.on_treatment.version.digest:
+            self.on_treatment, self._experiment = OnTreatment(version), experiment
         return True
 
     def take_over(self, old: "Suspender") -> None:
@@ -90,10 +90,10 @@ class Suspender:
         self.monitor.take_over(old.monitor, Cells(old._experiment, self._experiment))
 
     @property
-    def spells_under_treatment(self) -> tuple[int, int]:
+    def episodes_under_treatment(self) -> tuple[int, int]:
         """How many treated cells are bad, and how many are at least well on the way."""
-        monitor, treated = self.monitor, self.exposure.treated
-        on_the_way = monitor.bad | (monitor.suffering & ~monitor.bars.traffic)
+        monitor, treated = self.monitor, self.on_treatment.treated
+        on_the_way = monitor.bad | (monitor.suffering & ~monitor.thresholds.traffic)
         return int(monitor.bad[treated].sum()), int(on_the_way[treated].sum())
 
     def carry_on(self, scores: Floats, at_us: int) -> None:
@@ -103,34 +103,36 @@ class Suspender:
 
     def look(
         self,
-        history: History,
+        record: ExperimentRecord,
         reading: Floats,
         now_us: int,
-        others: Sequence[History] = (),
+        others: Sequence[ExperimentRecord] = (),
         *,
         squares: Floats | None = None,
         stalled: Flags | bool = False,
     ) -> Decision:
         """`Monitor.look` takes `reading` and the last two. A decision that is not stored is made again."""
-        exposure, self._neighbours = self.exposure, others
-        exposure.advance(history, now_us)
+        on_treatment, self._neighbours = self.on_treatment, others
+        on_treatment.advance(record, now_us)
         suspensions = [
-            silence.with_a_reporting_witness(one, self.monitor, exposure.rows) for one in history.suspensions
+            silence.with_a_reporting_worst_cluster(one, self.monitor, on_treatment.rows)
+            for one in record.suspensions
         ]
         moving = {
             index: self._cell(one) for index, one in enumerate(suspensions) if TRANSITIONS[stage_of(one)]
         }
-        self.monitor.bars.wary[:] = False
+        self.monitor.thresholds.wary[:] = False
+        self.monitor.thresholds.is_launched = self._experiment.launch is not None
         for index, cell in moving.items():
             if cell:
                 self._tell_monitor(suspensions[index], cell, now_us)
-        self._known_until_us, flipped_s = math.inf, exposure.flipped_us / SECOND_US
+        self._known_until_us, flipped_s = math.inf, on_treatment.flipped_us / SECOND_US
         squares = np.zeros_like(reading[0]) if squares is None else squares
-        self.monitor.look(reading, squares, now_us / SECOND_US, exposure.treated, flipped_s, stalled)
+        self.monitor.look(reading, squares, now_us / SECOND_US, on_treatment.treated, flipped_s, stalled)
         for index, cell in moving.items():
             one, event = self._step(suspensions[index], cell, now_us)
             if cell and event in RESUMING and (rest := self._still_severe(one, cell, now_us)):
-                if (rest.clusters, rest.witness) == (one.clusters, one.witness):
+                if (rest.clusters, rest.worst_cluster) == (one.clusters, one.worst_cluster):
                     event = None
                 else:
                     suspensions.append(rest)
@@ -138,22 +140,22 @@ class Suspender:
             if event in ("no_backlog_came", "silence_recurred"):
                 _end_trial(suspensions, _tried_for(one, suspensions[:index]), now_us)
         proven = {one.candidate: one.trip for one in reversed(suspensions) if one.stage == "proven"}
-        _, *left = history.experiment.arms
+        _, *left = record.experiment.arms
         if "" in proven or proven.keys() >= set(left):
             return Decision(tuple(suspensions), proven.get("") or proven[left[0]])
         had = len(suspensions)
         self._adopt_own(suspensions, now_us)
         self._suspend_if_due(suspensions, now_us)
         if self.has_recalled and len(suspensions) == had:
-            learning = to_learn_what_is_usual(self.signals, self.monitor, exposure, suspensions, now_us)
+            learning = to_learn_what_is_usual(self.signals, self.monitor, on_treatment, suspensions, now_us)
             suspensions += filter(None, [learning])
         return Decision(tuple(suspensions))
 
     def _cell(self, one: Suspension) -> Cell | None:
-        """None if an edit has removed its witness or its metric, or a step its candidate."""
+        """None if an edit has removed its worst cluster or its metric, or a step its candidate."""
         if one.candidate and one.candidate not in self._experiment.arms:
             return None
-        row, column = self.exposure.rows.get(one.witness), self._columns.get(one.trip)
+        row, column = self.on_treatment.rows.get(one.worst_cluster), self._columns.get(one.trip)
         return None if row is None or column is None else (row, column)
 
     def _draw(self, instant_us: int) -> Random:
@@ -163,17 +165,19 @@ class Suspender:
         """Of a harm that another server saw, and of one that may be creeping back about now."""
         stage, monitor = stage_of(one), self.monitor
         if stage == "withdrawn" and one.harmed_us <= self._experiment.start_us and not monitor.has_looked:
-            monitor.ever_treated |= self.exposure.scheduled_by(one.from_us)  # Or they would pass for control.
+            monitor.ever_treated |= self.on_treatment.scheduled_by(
+                one.from_us
+            )  # Or they would pass for control.
         is_news = one.from_us > self._known_until_us
         if stage in ("unreported", "withdrawn") and one.recovered_us is None and is_news:
             monitor.assume_bad(*cell, one.harmed_us / SECOND_US, one.probe.eased_s)
         elif stage == "interrupted" and is_news:
             monitor.assume_bad(*cell, monitor.since_s, one.probe.eased_s)
         if one.probe.crept and stage == "on_trial":
-            is_due = self.exposure.treated & (now_us - self.exposure.flipped_us >= 0.6 * age_us(one))
-            monitor.bars.wary[is_due & self.exposure.covered_by(one), cell[1]] = True
+            is_due = self.on_treatment.treated & (now_us - self.on_treatment.flipped_us >= 0.6 * age_us(one))
+            monitor.thresholds.wary[is_due & self.on_treatment.covered_by(one), cell[1]] = True
         elif one.probe.crept and stage == "withdrawn":
-            monitor.bars.wary[self.exposure.covered_by(one), cell[1]] = len(one.probe.ages_us) > 1
+            monitor.thresholds.wary[self.on_treatment.covered_by(one), cell[1]] = len(one.probe.ages_us) > 1
 
     def _step(self, one: Suspension, cell: Cell | None, now_us: int) -> Step:
         if one.trip.lacks == "usual":
@@ -194,7 +198,7 @@ class Suspender:
         if monitor.unreported[cell[0]]:
             return _with(one, heard_from_us=None), self._waited_out(cell, one.from_us, now_us)
         if monitor.traffic.made_up[cell[0]]:
-            if silence.has_recurred(one, self.exposure.suspensions):
+            if silence.has_recurred(one, self.on_treatment.suspensions):
                 return one, "silence_recurred"
             return _with(one, odds=0, ages_us=()), "backlog_came"
         one = _with(one, heard_from_us=(heard_from_us := one.probe.heard_from_us or now_us))
@@ -234,16 +238,16 @@ class Suspender:
             one = _with(one, eased_s=0)
             return _refuted(one) if self._is_matched(one, cell) else one, "harm_without_treatment"
         due_us = self._drawn_us(one)
-        # Harm may be beginning. But a witness that falls silent must not keep treatment off for ever.
+        # Harm may be beginning. But a worst cluster that falls silent must not keep treatment off for ever.
         if now_us < due_us + (0 if self.monitor.calm[cell] else LONGEST_MENDING_US):
             return one, None
         can_wait = one.suspect and now_us < due_us + FLIP_US
         if can_wait and neighbours.any_just_tried_elsewhere(one, self._neighbours, now_us):
             return one, None
         if is_prompt(one) and len(one.probe.ages_us) > 1:
-            if not self.exposure.has_room(one, now_us):
+            if not self.on_treatment.has_room(one, now_us):
                 return one, None
-            if not self.exposure.has_room(one, due_us):  # Or the schedule would choose the moment.
+            if not self.on_treatment.has_room(one, due_us):  # Or the schedule would choose the moment.
                 return self._drawn_again(one, now_us), None
         return one, "rest_ended"
 
@@ -273,7 +277,7 @@ class Suspender:
         overdue_us = slowest_us * (probes.ALIKE_AGES if slowest_us > 60 * MINUTE_US else 2)
         if now_us - seen_from_us < overdue_us + FLIP_US or monitor.suffering[cell]:
             return one, None
-        stays_us = self.exposure.stays_us(cell[0], seen_from_us, now_us)
+        stays_us = self.on_treatment.stays_us(cell[0], seen_from_us, now_us)
         beyond_us = sum(max(to_us - from_us - overdue_us, 0) for from_us, to_us in stays_us)
         return one, "outlasted" if beyond_us >= FLIP_US else None
 
@@ -291,7 +295,7 @@ class Suspender:
         if not is_long or is_prompt(one) or self._needs_a_hold(one):
             return (window_us,)
         room_us = max(one.probe.ages_us[-3:]) + MINUTE_US
-        return self.exposure.openings_us(one.witness, window_us, room_us) or (window_us,)
+        return self.on_treatment.openings_us(one.worst_cluster, window_us, room_us) or (window_us,)
 
     def _needs_a_hold(self, one: Suspension) -> bool:
         return age_us(one) >= 2 * self._experiment.block_us
@@ -328,7 +332,7 @@ class Suspender:
         """What goes on of a suspension that has waited its longest. Treatment may have broken something."""
         if now_us < one.from_us + LONGEST_WAIT_US:
             return None
-        monitor, covered, (row, column) = self.monitor, self.exposure.covered_by(one), cell
+        monitor, covered, (row, column) = self.monitor, self.on_treatment.covered_by(one), cell
         severe = covered & monitor.bad[:, column] & monitor.stays_severe[:, column]
         limited = self.signals[column].limit is not None
         if not severe.any() or (limited and not monitor.together_beyond_limit(covered, column)):
@@ -336,8 +340,8 @@ class Suspender:
         rest = replace(
             one,
             from_us=now_us,
-            clusters=one.clusters if (severe == covered).all() else self.exposure.named(severe),
-            witness=self._clusters[
+            clusters=one.clusters if (severe == covered).all() else self.on_treatment.named(severe),
+            worst_cluster=self._clusters[
                 row if severe[row] else int(np.where(severe, self._traffic(), -1).argmax())
             ],
             treated_us=now_us,
@@ -352,7 +356,7 @@ class Suspender:
         stands_out = (
             probe.share >= MUCH_TRAFFIC and (went or len(probe.ages_us) > 2) and not probe.comes_anyway
         )
-        stands_out &= len(probe.ages_us) > 2 or not probes.is_familiar(one, self.exposure.suspensions)
+        stands_out &= len(probe.ages_us) > 2 or not probes.is_familiar(one, self.on_treatment.suspensions)
         if self.monitor.mistaken[cell]:
             return _with(replace(one, suspect=False), odds=0, ages_us=())
         return replace(one, suspect=bool(probe.ages_us) and (stands_out or probe.odds >= 5))
@@ -370,7 +374,7 @@ class Suspender:
 
     def _adopt_own(self, suspensions: list[Suspension], now_us: int) -> None:
         """A node's own suspension goes on as its cluster's, so that the harm is probed like any other."""
-        screen, arm_of = self._experiment.screen, self.exposure.arm_of
+        screen, arm_of = self._experiment.screen, self.on_treatment.arm_of
         for cluster, own in self.own.items():
             if screen and own.from_us < self._experiment.start_of(screen.steps[-1].first_block):
                 continue  # Its number may be another candidate's by now.
@@ -386,17 +390,17 @@ class Suspender:
                 is_known
                 or not trips
                 or own.from_us > now_us
-                or (row := self.exposure.rows.get(cluster)) is None
+                or (row := self.on_treatment.rows.get(cluster)) is None
             ):
                 continue
             harmed_us = own.from_us - BLUR_US
-            treated_us = min(int(self.exposure.flipped_us[row]), harmed_us)
+            treated_us = min(int(self.on_treatment.flipped_us[row]), harmed_us)
             probe = Probe(share=float(self._traffic()[row]), ages_us=(harmed_us - treated_us,))
             one = Suspension(
                 trip=self._nearest_for_nodes(row, columns),
                 from_us=now_us,
                 clusters=(cluster,),
-                witness=cluster,
+                worst_cluster=cluster,
                 treated_us=treated_us,
                 harmed_us=max(harmed_us, self._experiment.start_us + 1),
                 by_node=True,
@@ -407,12 +411,14 @@ class Suspender:
 
     def _nearest_for_nodes(self, row: int, columns: list[int]) -> Trip:
         """Of a metric's limit and its default rule, the one that gave the cluster's nodes their threshold."""
-        bars, sign = self.monitor.bars, self.signals[columns[0]].sign
-        distances = np.where(bars.sign[columns] == sign, sign * bars.node_bar[row, columns], np.nan)
+        thresholds, sign = self.monitor.thresholds, self.signals[columns[0]].sign
+        distances = np.where(
+            thresholds.sign[columns] == sign, sign * thresholds.node_threshold[row, columns], np.nan
+        )
         return self.signals[columns[np.nan_to_num(distances, nan=np.inf).argmin()]].trip
 
     def _suspend_if_due(self, suspensions: list[Suspension], now_us: int) -> None:
-        monitor, treated = self.monitor, self.exposure.treated
+        monitor, treated = self.monitor, self.on_treatment.treated
         bad = monitor.still_bad & treated[:, None]
         for column in self._bad_columns(treated):
             signal, suffering = self.signals[column], monitor.suffering[:, column] & treated
@@ -422,10 +428,10 @@ class Suspender:
             cell = int(np.where(bad[:, column] & suffering, traffic, -1).argmax()), column
             clusters = self._scope(suffering, suffering | (monitor.halfway[:, column] & treated), traffic)
             if monitor.has_moved(column):  # A drained region says nothing against treatment elsewhere.
-                clusters = self.exposure.named(suffering)
+                clusters = self.on_treatment.named(suffering)
             one = self._proposed(cell, clusters, float(traffic[suffering].sum()), now_us)
             if also := set(np.flatnonzero(suffering).tolist()) - {cell[0]}:
-                one = _with(one, second_witness=self._clusters[max(also, key=traffic.item)])
+                one = _with(one, second_worst_cluster=self._clusters[max(also, key=traffic.item)])
             earlier = [each for each in suspensions if _is_alike(each, one)]
             tried = _tried_for(one, earlier)
             is_erratic = tried is not None and probes.keeps_no_time(earlier)
@@ -462,26 +468,29 @@ class Suspender:
 
     def _first_fell_on(self, one: Suspension, column: int) -> Literal["treatment", "control", "both"]:
         """No bet is made on a limit, which control often breaks too."""
-        if self.exposure.is_blurred or self.signals[column].limit is not None:
+        if self.on_treatment.is_blurred or self.signals[column].limit is not None:
             return "both"
         if self.monitor.worst_unaided[:, column].any() or not one.probe.ages_us:
             return "control"
-        return "both" if self.monitor.suffering[~self.exposure.treated, column].any() else "treatment"
+        return "both" if self.monitor.suffering[~self.on_treatment.treated, column].any() else "treatment"
 
     def _proposed(self, cell: Cell, clusters: tuple[str, ...], share: float, now_us: int) -> Suspension:
         monitor, signal = self.monitor, self.signals[cell[1]]
-        treated_us, harmed_us = int(self.exposure.flipped_us[cell[0]]), int(monitor.began_s[cell] * SECOND_US)
+        treated_us, harmed_us = (
+            int(self.on_treatment.flipped_us[cell[0]]),
+            int(monitor.began_s[cell] * SECOND_US),
+        )
         if signal.is_traffic:
             harmed_us = max(harmed_us, treated_us)  # Silence on control is only silence.
         else:
             harmed_us = self.first_moment.date_us(cell, harmed_us, now_us)
-        came_first = harmed_us < treated_us - BLUR_US and not self.exposure.is_blurred
+        came_first = harmed_us < treated_us - BLUR_US and not self.on_treatment.is_blurred
         size, unreported = float(monitor.size[cell]), bool(signal.is_traffic and monitor.unreported[cell[0]])
         return Suspension(
             trip=signal.trip,
             from_us=now_us,
             clusters=clusters,
-            witness=self._clusters[cell[0]],
+            worst_cluster=self._clusters[cell[0]],
             treated_us=treated_us,
             harmed_us=harmed_us,
             suspect=not clusters or share >= MUCH_TRAFFIC,
@@ -500,7 +509,7 @@ class Suspender:
         """With the test of the harm that was on trial, and what its return has paid."""
         assert tried.until_us is not None
         before = tried.probe
-        if self.exposure.is_blurred:
+        if self.on_treatment.is_blurred:
             one = replace(one, treated_us=tried.until_us)
         comes_anyway = before.comes_anyway or one.probe.comes_anyway
         carried = _with(one, harm_us=before.harm_us, crept=before.crept, comes_anyway=comes_anyway)
@@ -524,8 +533,8 @@ class Suspender:
 
     def _payoff(self, one: Suspension, tried: Suspension) -> float:
         assert tried.until_us is not None
-        row, ages_us = self.exposure.rows[one.witness], tried.probe.ages_us
-        drawn = self.exposure.resumed_at(one.witness, one.treated_us)
+        row, ages_us = self.on_treatment.rows[one.worst_cluster], tried.probe.ages_us
+        drawn = self.on_treatment.resumed_at(one.worst_cluster, one.treated_us)
         is_exact = probes.Forecast(ages_us).width_us <= probes.SHORTEST_WINDOW_US
         if drawn and (
             drawn.from_us == tried.from_us or is_exact
@@ -535,11 +544,11 @@ class Suspender:
             first_us, last_us = drawn.probe.rest_us
             if drawn.from_us != tried.from_us or probes.is_beside_a_fault(tried):
                 last_us = min(last_us, one.harmed_us)
-            window_us = max(first_us, self.exposure.scheduled_from_us(row)), max(last_us, one.treated_us)
+            window_us = max(first_us, self.on_treatment.scheduled_from_us(row)), max(last_us, one.treated_us)
             delay_us = self._drawn_us(drawn), one.treated_us
             instants_us = union(self._instants_us(drawn, drawn.probe.rest_us), [delay_us])
             return probes.of_return(ages_us, common(instants_us, (window_us,)), one.treated_us, one.harmed_us)
-        stays_us = self.exposure.stays_us(row, tried.until_us, one.harmed_us)
+        stays_us = self.on_treatment.stays_us(row, tried.until_us, one.harmed_us)
         payoff = probes.of_scheduled_return(
             ages_us, stays_us, one.harmed_us - (tried.probe.rest_us[0] or tried.until_us), age_us(one)
         )
@@ -555,11 +564,11 @@ class Suspender:
 
     def _scope(self, suffering: Flags, touched: Flags, traffic: Floats) -> tuple[str, ...]:
         """An incident in a few clusters does not interrupt the others."""
-        treated = self.exposure.treated
+        treated = self.on_treatment.treated
         most = traffic[touched].sum() > traffic[treated].sum() / 2 and touched.sum() > max(
             1, treated.sum() / 4
         )
-        return () if most else self.exposure.named(suffering)
+        return () if most else self.on_treatment.named(suffering)
 
 
 def _with(one: Suspension, **fields: Any) -> Suspension:
@@ -605,9 +614,11 @@ def _is_as_bad(one: Suspension, tried: Suspension) -> bool:
 
 def _is_tried_for(tried: Suspension, one: Suspension) -> bool:
     """A lesser harm gets a test of its own, unless it came with the trial."""
-    if stage_of(tried) != "on_trial" or not tried.covers(one.witness):
+    if stage_of(tried) != "on_trial" or not tried.covers(one.worst_cluster):
         return False
     if tried.probe.crept or (is_prompt(tried) and is_prompt(one) and one.treated_us == tried.until_us):
         return True
-    as_wide = one.witness == tried.witness or one.probe.share * probes.ALIKE_SHARES >= tried.probe.share
+    as_wide = (
+        one.worst_cluster == tried.worst_cluster or one.probe.share * probes.ALIKE_SHARES >= tried.probe.share
+    )
     return (as_wide or is_prompt(one)) and _is_as_bad(one, tried)

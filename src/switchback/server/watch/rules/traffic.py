@@ -1,7 +1,7 @@
 """How much traffic to expect of each cluster, and how much must be missing before that means anything.
 
 A request that hangs is never reported, so it shows only as less traffic. But traffic also swings by itself,
-and arrives in lumps and backlogs. So it is kept in bins, and every level here is a median of bins.
+and arrives in bursts and backlogs. So it is kept in bins, and every level here is a median of bins.
 
 A sudden loss shows against the last quarter of an hour. One that creeps up shows against the last hour, or
 the one before, once we allow for how traffic moved at this time yesterday.
@@ -17,7 +17,8 @@ from switchback.server.watch.rules.cells import Cells
 from switchback.server.watch.rules.signals import Flags, Floats, lower_median, over
 
 FACTOR, VANISHED_FACTOR = 1 / 0.7, 4
-"""The bar is well above half, so that losing half shows soon. For restless traffic it sinks to a quarter."""
+"""The threshold is well above half, so that losing half shows soon. For restless traffic it sinks to a
+quarter."""
 RESTLESS_SIGMAS, LEAST_BENDS = 6, 5
 BIN_S = 120
 RECENT, HOUR, DAY = 7, 30, 720
@@ -30,9 +31,9 @@ HOURLY_RISE = 1.15
 CREEP_ALLOWANCE, STEEPEST_FALL, STEEPEST_RISE = 0.9, 0.5, 1.2
 STALE_SHARE = 0.9
 """To expect of traffic that was last seen an hour ago."""
-LUMP_S = 30
-"""An agent scrapes this seldom. It is assumed until the real lumps have been seen."""
-LUMPS_OVER_S = 15, 600
+BURST_S = 30
+"""An agent scrapes this seldom. It is assumed until the real bursts have been seen."""
+BURSTS_OVER_S = 15, 600
 """They are averaged over this long at first, and in the end."""
 SILENCE_S, LEAST_MISSED = 45, 20
 LEAST_SCORE_S, LEAST_SCORE_REQUESTS = 17, 55
@@ -51,13 +52,13 @@ class Traffic:
         self._bins = np.full((rows, KEPT_BINS), np.nan)
         """The latest comes first."""
         self._next = np.full(rows, np.nan)
-        """What will be usual once all is calm, unless the last bin turns out to begin a bad spell."""
+        """What will be usual once all is calm, unless the last bin turns out to begin a bad episode."""
         self._open, self._open_s = np.zeros((2, rows)), 0.0
         """The requests and seconds of the next bin, and its age."""
         self._was_calm, self._was_bad, self._binned = np.zeros((3, rows), bool)
-        self._lumps_s, self._silent_s = np.full(rows, float(LUMP_S)), np.zeros(rows)
+        self._bursts_s, self._silent_s = np.full(rows, float(BURST_S)), np.zeros(rows)
         """About how many seconds' worth arrive at once, and how long ago the last did."""
-        self._lumps_over_s = np.full(rows, float(LUMPS_OVER_S[0]))
+        self._bursts_over_s = np.full(rows, float(BURSTS_OVER_S[0]))
         self._steady_s = np.full(rows, 0.0 if takes_over else 2.0 * CATCH_UP_S)
         """It grows while a cluster's shards work, and falls three times as fast while they do not."""
         self._gap_s, self._owed_s = np.zeros((2, rows))
@@ -75,15 +76,15 @@ class Traffic:
 
     @property
     def factor(self) -> Floats:
-        """The bar is what is usual over this. After an outage of ours, nodes are slow to come back."""
+        """The threshold is what is usual over this. After an outage of ours, nodes are slow to come back."""
         return np.where(self.catching_up, VANISHED_FACTOR, self._factor)
 
     @property
     def score_s(self) -> Floats:
         """So many seconds' worth are never missing by chance."""
-        for_lumps_s = np.minimum(LEAST_SCORE_S + 1.5 * self._lumps_s, SILENCE_S)
+        for_bursts_s = np.minimum(LEAST_SCORE_S + 1.5 * self._bursts_s, SILENCE_S)
         for_chance_s = over(np.full_like(self.usual, LEAST_SCORE_REQUESTS), self.usual)
-        return np.asarray(np.fmax(for_lumps_s, for_chance_s))
+        return np.asarray(np.fmax(for_bursts_s, for_chance_s))
 
     @property
     def silent(self) -> Flags:
@@ -95,7 +96,8 @@ class Traffic:
 
     @property
     def made_up(self) -> Flags:
-        """By cluster: the requests from when its reports stopped have come, or as many as the bar asks."""
+        """By cluster: the requests from when its reports stopped have come, or as many as the threshold
+        asks."""
         return np.asarray((self._owed_s < self._gap_s * (1 - 1 / FACTOR)) & (self._gap_s > 0))[:: self.counts]
 
     def recall(self, rates: Floats, is_fresh: bool) -> None:
@@ -104,7 +106,7 @@ class Traffic:
 
     def levels(self) -> Floats:
         """By part and row, for the watch that takes over."""
-        return np.array([self.usual, self._lumps_s, self._lumps_over_s, self._steady_s, self._factor])
+        return np.array([self.usual, self._bursts_s, self._bursts_over_s, self._steady_s, self._factor])
 
     def restore(self, levels: Floats, is_fresh: bool) -> None:
         """What another watch took for usual replaces whatever this one has learned.
@@ -116,7 +118,7 @@ class Traffic:
         self.recall(levels[0], is_fresh)
         if is_fresh:
             parts = np.where(known & ~np.isnan(levels), levels, self.levels())
-            _, self._lumps_s, self._lumps_over_s, self._steady_s, self._factor = parts
+            _, self._bursts_s, self._bursts_over_s, self._steady_s, self._factor = parts
 
     def day(self) -> Floats:
         """For the watch that takes over: the last two hours' bins, and a sample of the earlier ones."""
@@ -154,32 +156,32 @@ class Traffic:
         """`unreported` is by cluster."""
         self._silent_s = (self._silent_s + worked_s) * (requests == 0)
         self._owed_s += worked_s - over(requests, self.usual)
-        if (stopped := unreported.repeat(self.counts) & (self._silent_s > LUMP_S)).any():
+        if (stopped := unreported.repeat(self.counts) & (self._silent_s > BURST_S)).any():
             self._gap_s[stopped] = self._owed_s[stopped] = self._silent_s[stopped]
             self._steady_s[stopped & (self._silent_s >= SILENCE_S)] = 0
 
     def learn(self, requests: Floats, worked_s: Floats, passed_s: float, calm: Flags, bad: Flags) -> None:
         self._steady_s = (self._steady_s + 4 * worked_s - 3 * passed_s).clip(0, 2 * CATCH_UP_S)
         steady = ~self.catching_up
-        self._learn_lumps(requests, worked_s * (steady & ~bad & (self.usual > 0)))
+        self._learn_bursts(requests, worked_s * (steady & ~bad & (self.usual > 0)))
         self._open += np.array([requests, worked_s]) * steady
         self._was_calm |= calm
         self._was_bad |= bad
         if not self._binned.all():
             self._open[1, ~self._binned & (self._open[0] == 0)] = 0  # No node has started yet.
             first = ~self._binned & ~bad & (requests > 0) & steady
-            self.usual[first] = self._open[0, first] / (self._open[1, first] + LUMP_S)
+            self.usual[first] = self._open[0, first] / (self._open[1, first] + BURST_S)
         bins, self._open_s = divmod(self._open_s + passed_s, BIN_S)
         if bins:
             self._close(min(int(bins), DAY))
         self._bins[bad, 0] = self._next[bad] = np.nan
         self.usual = np.where(calm & (self._next >= 0), self._next, self.usual)
 
-    def _learn_lumps(self, requests: Floats, worked_s: Floats) -> None:
+    def _learn_bursts(self, requests: Floats, worked_s: Floats) -> None:
         ahead_s = np.where(worked_s > 0, over(requests, self.usual) - worked_s, 0).clip(-SILENCE_S, SILENCE_S)
-        over_s = self._lumps_over_s + worked_s
-        self._lumps_s = (self._lumps_s * self._lumps_over_s + ahead_s**2) / over_s
-        self._lumps_over_s = over_s.clip(*LUMPS_OVER_S)
+        over_s = self._bursts_over_s + worked_s
+        self._bursts_s = (self._bursts_s * self._bursts_over_s + ahead_s**2) / over_s
+        self._bursts_over_s = over_s.clip(*BURSTS_OVER_S)
 
     def _close(self, bins: int) -> None:
         sound = self._was_calm & ~self._was_bad & (self._open[1] >= 0.75 * BIN_S)

@@ -39,7 +39,7 @@ public final class HttpFilter extends Filter {
             chain.doFilter(exchange);
             return;
         }
-        Visit visit = node.visit();
+        Visit visit = node.visit(exchange.getRequestHeaders().get("Baggage"));
         boolean answersLater = false;
         try {
             Body body = new Body(exchange, visit);

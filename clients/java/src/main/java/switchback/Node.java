@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -60,8 +61,17 @@ public final class Node implements AutoCloseable {
 
     /** {@return a new visit, which is this thread's current one until it is closed} */
     public Visit visit() {
+        return visit(null);
+    }
+
+    /**
+     * {@return a new visit, which is excluded as mixed where its caller had another arm}
+     *
+     * @param baggage the values of its {@code baggage} headers, or null
+     */
+    public Visit visit(List<String> baggage) {
         session.reporter.noteFilter();
-        return new Visit(pins);
+        return new Visit(pins, baggage == null ? "" : String.join(",", baggage));
     }
 
     /**

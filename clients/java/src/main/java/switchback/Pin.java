@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** All that the requests under the same stamps and settings have in common. Its monitor guards its variants. */
 final class Pin {
+    private record VariantKey(List<Stamp> stamps, List<String> labels) {}
+
     private static final int MAX_VALUES = 200;
     private static final int MAX_COMBINATIONS = 500;
     private static final int MAX_CACHED = 4096;
@@ -21,6 +23,14 @@ final class Pin {
 
     final Rows rows;
     final List<Stamp> stamps;
+    final byte[] fingerprints;
+
+    /** The first that were recorded. Nothing changes the array. */
+    volatile String[] usualMetrics = {};
+
+    // These two are for Baggage. A member never changes, so threads may race.
+    Baggage.Member ownMember;
+    final Baggage.Member[] believedMembers = new Baggage.Member[16];
 
     // These two are the Reporter's.
     long noted;
@@ -28,20 +38,25 @@ final class Pin {
 
     private final ClientFile file;
     private final Table.Choice[] choices;
+    private final Map<String, Integer> indexes = new HashMap<>();
     private final AtomicIntegerArray asked;
     private final AtomicLongArray openByLane;
     private final Map<String, Set<String>> values = new HashMap<>();
-    private final Map<List<String>, Variant> variants = new HashMap<>();
+    private final Map<VariantKey, Variant> variants = new HashMap<>();
     private final Set<List<String>> admitted = new HashSet<>();
     private int cachedSteps;
 
     /** {@code file} is the one whose table it is from, or null if it has no choices. */
-    Pin(Rows rows, ClientFile file, List<Stamp> stamps, List<Table.Choice> choices) {
+    Pin(Rows rows, ClientFile file, Table.Span span) {
         this.rows = rows;
         this.file = file;
-        this.stamps = stamps;
-        this.choices = choices.toArray(new Table.Choice[0]);
-        asked = new AtomicIntegerArray(choices.size());
+        stamps = span.stamps();
+        fingerprints = span.fingerprints();
+        choices = span.choices().toArray(new Table.Choice[0]);
+        for (int i = 0; i < choices.length; i++) {
+            indexes.put(choices[i].experiment(), i);
+        }
+        asked = new AtomicIntegerArray(choices.length);
         openByLane = new AtomicLongArray((rows.laneCount() + 2) * COUNTER_WORDS);
     }
 
@@ -51,16 +66,15 @@ final class Pin {
 
     /** Returns null for an unknown experiment. */
     Table.Choice ask(String experiment) {
-        for (int i = 0; i < choices.length; i++) {
-            if (choices[i].experiment().equals(experiment)) {
-                if (asked.get(i) == 0) {
-                    file.noteAsked(experiment);
-                    asked.set(i, 1);
-                }
-                return choices[i];
-            }
+        Integer index = indexes.get(experiment);
+        if (index == null) {
+            return null;
         }
-        return null;
+        if (asked.get(index) == 0) {
+            file.noteAsked(experiment);
+            asked.set(index, 1);
+        }
+        return choices[index];
     }
 
     void countOpen(int lane, int change) {
@@ -76,9 +90,12 @@ final class Pin {
         return open;
     }
 
-    synchronized Variant variant(List<String> labels) {
-        List<String> kept = variants.size() < MAX_CACHED || variants.containsKey(labels) ? labels : List.of(LEFT_OUT);
-        return variants.computeIfAbsent(kept, key -> new Variant(this, key));
+    /** {@code its} stamps differ from the pin's only where they are mixed. */
+    synchronized Variant variant(List<Stamp> its, List<String> labels) {
+        boolean fits =
+                variants.size() < MAX_CACHED || labels.isEmpty() || variants.containsKey(new VariantKey(its, labels));
+        VariantKey kept = new VariantKey(its, fits ? labels : List.of(LEFT_OUT));
+        return variants.computeIfAbsent(kept, key -> new Variant(this, key.stamps, key.labels));
     }
 
     synchronized boolean mayCacheStep() {

@@ -9,6 +9,9 @@ final class Pins {
     /** The span of a table in which requests are beginning. {@code start} has the node's labels. */
     private record View(ClientFile file, long number, Table table, long untilNs, Variant start) {}
 
+    static final int HEADER_WORDS = 1 + ClientFile.TABLE_NUMBER / Long.BYTES;
+
+    final Baggage baggage;
     private final Rows rows;
     private final Map<String, String> labels;
     private final Variant unstamped;
@@ -16,10 +19,11 @@ final class Pins {
     private volatile ClientFile followed;
     private volatile View view;
 
-    Pins(Rows rows, Map<String, String> labels) {
+    Pins(Rows rows, String cluster, Map<String, String> labels) {
+        baggage = new Baggage(cluster);
         this.rows = rows;
         this.labels = labels;
-        unstamped = newStart(null, List.of(), List.of());
+        unstamped = newStart(null, new Table.Span(0, List.of(), List.of(), new byte[0]));
         view = new View(null, 0, Table.EMPTY, 0, unstamped);
     }
 
@@ -28,13 +32,17 @@ final class Pins {
         followed = file;
     }
 
-    /** What a request gets that begins at this time on the process's clock. */
     Variant at(long ownNs) {
+        return at(ownNs, new long[HEADER_WORDS]);
+    }
+
+    /** What a request gets that begins at this time on the process's clock. It writes over {@code header}. */
+    Variant at(long ownNs, long[] header) {
         ClientFile file = followed;
         if (file == null) {
             return unstamped;
         }
-        long[] header = file.load(0, new long[1 + ClientFile.TABLE_NUMBER / Long.BYTES]);
+        file.load(0, header);
         long nowNs = ownNs + header[ClientFile.LEAD_NS / Long.BYTES];
         if (nowNs >= header[ClientFile.TRUSTED_UNTIL_NS / Long.BYTES]) {
             return unstamped;
@@ -71,19 +79,20 @@ final class Pins {
         Table table = view.file == file ? view.table : Table.EMPTY;
         for (long posted; (posted = file.load(ClientFile.TABLE_NUMBER)) != number; number = posted) {
             table = file.table(posted);
+            baggage.noteKeys(table, file.load(ClientFile.LEAD_NS));
         }
         Table.Span span = table.at(file.relayNowNs());
         Variant start = span == null ? unstamped : view.start;
         if (span != null && (start == unstamped || !start.pin.isFor(file, span))) {
-            start = newStart(file, span.stamps(), span.choices());
+            start = newStart(file, span);
             untaken.add(start.pin);
         }
         view = new View(file, number, table, span == null ? Long.MAX_VALUE : span.untilNs(), start);
         return start;
     }
 
-    private Variant newStart(ClientFile file, List<Stamp> stamps, List<Table.Choice> choices) {
-        Variant start = new Pin(rows, file, stamps, choices).variant(List.of());
+    private Variant newStart(ClientFile file, Table.Span span) {
+        Variant start = new Pin(rows, file, span).variant(span.stamps(), List.of());
         for (Map.Entry<String, String> label : labels.entrySet()) {
             start = start.with(label.getKey(), label.getValue());
         }

@@ -11,21 +11,21 @@ import java.util.List;
  * <p>It is for one thread at a time, and may end on another than the one that began it.
  */
 public final class Request {
-    private static final int USUAL_METRICS = 4;
-
     final long beganNs;
     private final int lane;
     private final boolean isCounted;
     private Variant variant;
-    private String[] metrics = new String[USUAL_METRICS];
-    private double[] values = new double[USUAL_METRICS];
+    private String[] metrics; // Those of an earlier request, for as long as this one's are the same. Then its own.
+    private boolean ownsMetrics;
+    private long[] values = new long[Pins.HEADER_WORDS]; // The bits of each. Its first use is to read the header.
     private int count;
     private boolean hasEnded;
 
     Request(Pins pins, boolean isCounted) {
         this.isCounted = isCounted;
         beganNs = System.nanoTime();
-        variant = pins.at(beganNs);
+        variant = pins.at(beganNs, values);
+        metrics = variant.pin.usualMetrics;
         lane = variant.pin.rows.ownLane();
         if (isCounted) {
             variant.pin.countOpen(lane, 1);
@@ -57,7 +57,7 @@ public final class Request {
         for (Stamp stamp : variant.pin.stamps) {
             variant.pin.ask(stamp.experiment()); // A stamp gives away its arm.
         }
-        return variant.pin.stamps;
+        return variant.stamps;
     }
 
     /**
@@ -81,14 +81,20 @@ public final class Request {
      */
     public Request set(String metric, double value) {
         String name = requireNonNullElse(metric, "");
-        int index = indexOf(name);
+        boolean isUsual = !ownsMetrics && count < metrics.length && metrics[count].equals(name);
+        int index = isUsual ? count : indexOf(name);
         if (index < Shape.MAX_METRICS) {
-            if (index == metrics.length) {
-                metrics = Arrays.copyOf(metrics, 2 * index);
+            if (index == values.length) {
                 values = Arrays.copyOf(values, 2 * index);
             }
-            metrics[index] = name;
-            values[index] = value;
+            if (index == count && !isUsual) {
+                if (!ownsMetrics || index == metrics.length) {
+                    metrics = Arrays.copyOf(metrics, values.length);
+                    ownsMetrics = true;
+                }
+                metrics[index] = name;
+            }
+            values[index] = Double.doubleToRawLongBits(value);
             count = Math.max(count, index + 1);
         }
         return this;
@@ -119,6 +125,14 @@ public final class Request {
     /** Ends the request with no measurement, on purpose. */
     public void discard() {
         end();
+    }
+
+    void compare(Baggage baggage, String header) {
+        variant = baggage.compare(variant, header, beganNs);
+    }
+
+    Pin pin() {
+        return variant.pin;
     }
 
     boolean hasEnded() {

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Rows {
     private static final int MAX_LANES = 64;
+    private static final int LANES_FOR_A_CORE = 2; // Running threads that share one pass its cache lines to and fro.
     private static final long MAX_HELD_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
     private static final int MAX_HELD_CHUNKS = (int) (MAX_HELD_BYTES / ClientFile.SLOT_BYTES);
 
@@ -32,8 +33,8 @@ final class Rows {
     /** {@code onHeld} runs on a request's thread, when rows begin to wait in memory. */
     Rows(Runnable onHeld) {
         this.onHeld = onHeld;
-        int cores = Math.min(Runtime.getRuntime().availableProcessors(), MAX_LANES);
-        lanes = new Lane[Integer.highestOneBit(2 * cores - 1)];
+        int wanted = Math.min(LANES_FOR_A_CORE * Runtime.getRuntime().availableProcessors(), MAX_LANES);
+        lanes = new Lane[Integer.highestOneBit(2 * wanted - 1)];
         Arrays.setAll(lanes, Lane::new);
         background = new Lane(lanes.length);
     }
@@ -55,14 +56,14 @@ final class Rows {
         return file;
     }
 
-    void store(int ownLane, Shape shape, double[] values, long beganNs) {
+    void store(int ownLane, Shape shape, long[] values, long beganNs) {
         Lane lane = lockAny(ownLane);
         try {
             long[] row = lane.row;
             int last = shape.words - 1;
             row[0] = shape.tag;
             for (int i = 1; i < last; i++) {
-                row[i] = Double.doubleToRawLongBits(values[i - 1]);
+                row[i] = values[i - 1];
             }
             long timeNs = Entries.rowTime(beganNs, System.nanoTime());
             ClientFile to = file;

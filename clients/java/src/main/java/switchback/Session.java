@@ -55,7 +55,7 @@ final class Session {
         }
         Runnable wake = selector::wakeup;
         rows = new Rows(wake);
-        pins = new Pins(rows, options.labels());
+        pins = new Pins(rows, options.cluster(), options.labels());
         reporter = new Reporter(rows, pins);
         hello = new Hello(options, rows.laneCount());
         callback = new Callback(options.listener(), wake);

@@ -14,9 +14,9 @@ final class Shape {
     /** For each lane, the last of its slots that has the definition. */
     final long[] definedIn;
 
-    private final String[] metrics;
+    final String[] metrics;
 
-    Shape(Pin pin, String[] metrics, List<String> labels) {
+    Shape(Pin pin, List<Stamp> stamps, String[] metrics, List<String> labels) {
         this.metrics = metrics;
         List<String> names = new ArrayList<>();
         for (String metric : metrics) {
@@ -25,7 +25,7 @@ final class Shape {
         int number = pin.rows.nextShapeNumber();
         words = metrics.length + 2;
         tag = (long) number << 32 | words;
-        definition = Entries.definition(number, pin.stamps, names, labels);
+        definition = Entries.definition(number, stamps, names, labels);
         definedIn = new long[pin.rows.laneCount()];
     }
 
@@ -33,7 +33,7 @@ final class Shape {
         if (count != metrics.length) {
             return false;
         }
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; i < count && others != metrics; i++) {
             if (!metrics[i].equals(others[i])) {
                 return false;
             }

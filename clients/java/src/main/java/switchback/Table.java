@@ -1,16 +1,17 @@
 package switchback;
 
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 
 /** What the relay has posted: the stamps and settings of the next few seconds. */
-record Table(List<Span> spans) {
-    static final Table EMPTY = new Table(List.of());
+record Table(List<Span> spans, List<byte[]> keys, Long fleetLeadUs) {
+    static final Table EMPTY = new Table(List.of(), List.of(), null);
 
     record Choice(String experiment, String arm, Settings settings) {}
 
-    record Span(long untilNs, List<Stamp> stamps, List<Choice> choices) {}
+    record Span(long untilNs, List<Stamp> stamps, List<Choice> choices, byte[] fingerprints) {}
 
     /** A malformed one is empty, since a request is reading it. */
     static Table parse(String text) {
@@ -20,7 +21,11 @@ record Table(List<Span> spans) {
             for (Object span : (List<?>) posted.get("spans")) {
                 spans.add(span((Map<?, ?>) span, (List<?>) posted.get("choices")));
             }
-            return new Table(spans);
+            List<byte[]> keys = new ArrayList<>();
+            for (String field : List.of("signing_keys", "caller_keys")) {
+                ((List<?>) posted.get(field)).forEach(key -> keys.add(bytes(key)));
+            }
+            return new Table(spans, keys, (Long) posted.get("fleet_lead_us"));
         } catch (RuntimeException malformed) {
             return EMPTY;
         }
@@ -51,7 +56,12 @@ record Table(List<Span> spans) {
         for (Object index : (List<?>) posted.get("choices")) {
             choices.add(choice((Map<?, ?>) allChoices.get(((Long) index).intValue())));
         }
-        return new Span((Long) posted.get("until_ns"), List.copyOf(stamps), choices);
+        return new Span(
+                (Long) posted.get("until_ns"), List.copyOf(stamps), choices, bytes(posted.get("fingerprints")));
+    }
+
+    private static byte[] bytes(Object posted) {
+        return Base64.getDecoder().decode((String) posted);
     }
 
     /** Its names are interned, so that they are quick to compare with the app's literals. */

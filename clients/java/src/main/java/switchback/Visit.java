@@ -14,20 +14,25 @@ public final class Visit implements AutoCloseable {
 
     private final Pins pins;
     private final Request request;
+    private final String baggage;
     private final Visit outer;
     private boolean hasStatus;
     private boolean hasFailed;
     private boolean isAbandoned;
 
-    Visit(Pins pins) {
+    Visit(Pins pins, String baggage) {
         this.pins = pins;
         request = new Request(pins, true);
+        this.baggage = baggage;
+        if (!baggage.isEmpty()) {
+            request.compare(pins.baggage, baggage);
+        }
         outer = CURRENT.get();
         CURRENT.set(this);
     }
 
     private static Visit none() {
-        Visit visit = new Visit(new Pins(new Rows(() -> {}), Map.of()));
+        Visit visit = new Visit(new Pins(new Rows(() -> {}), "", Map.of()), "");
         visit.discard();
         visit.detach();
         return visit;
@@ -55,6 +60,14 @@ public final class Visit implements AutoCloseable {
      */
     public synchronized Settings settings(String experiment) {
         return answering().settings(experiment);
+    }
+
+    /**
+     * {@return the {@code baggage} header for a call to another service} If that is of the same cluster and has another
+     * arm, it excludes its measurement as mixed. The caller's other members are passed on.
+     */
+    public synchronized String baggage() {
+        return pins.baggage.header(answering().pin(), baggage);
     }
 
     /**

@@ -162,6 +162,19 @@ final class ClientTest {
         check(List.of(256, 9.0, 254.0), List.of(row.size(), row.get(1), row.get(255)));
     }
 
+    void testARequestKeepsItsOwnMetricsWhereTheyDifferFromTheFirstOnes() {
+        List<String> orders = List.of("abcde", "abcde", "ab", "aba", "ba", "abx", "abcdefghi", "axb", "abcde");
+        List<List<Double>> wanted = new ArrayList<>();
+        for (String order : orders) {
+            Request request = node.begin();
+            order.chars().forEach(name -> request.set(Character.toString(name), name));
+            request.record();
+            wanted.add(order.chars().distinct().asDoubleStream().boxed().toList());
+        }
+        check(List.of("a", "b", "c", "d", "e"), List.of(node.pins.at(0).pin.usualMetrics));
+        check(wanted, rows());
+    }
+
     void testManyThreadsShareANodeThoughTheyAreInterrupted() throws Exception {
         int threads = Boolean.getBoolean("virtual") ? 20_000 : 200;
         Threads.run(threads, thread -> {

@@ -8,8 +8,8 @@ final class FullHeap {
 
     public static void main(String[] arguments) {
         Rows rows = new Rows(() -> {});
-        Request request = new Request(new Pins(rows, Map.of()), true).set("n", 1);
-        new Request(new Pins(new Rows(() -> {}), Map.of()), true).set("n", 0).record(); // This loads the classes.
+        Request request = new Request(new Pins(rows, "", Map.of()), true).set("n", 1);
+        new Request(new Pins(new Rows(() -> {}), "", Map.of()), true).set("n", 0).record(); // This loads the classes.
         try {
             while (true) {
                 filler = new Object[] {filler, new byte[1000]};

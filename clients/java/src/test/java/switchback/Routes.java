@@ -86,6 +86,9 @@ final class Routes {
             }
             default -> {
                 pauseIfAsked(route);
+                if (route.equals("baggage")) {
+                    exchange.getResponseHeaders().set("Baggage", Visit.current().baggage());
+                }
                 if (route.equals("cookie")) {
                     exchange.getResponseHeaders().set("Set-Cookie", "a=" + "x".repeat(6000));
                 }

@@ -62,6 +62,9 @@ final class Servlets extends HttpServlet {
         }
         String route = request.getServletPath().substring(1);
         Routes.note(Visit.current(), request.getQueryString());
+        if (route.equals("baggage")) {
+            response.setHeader("Baggage", Visit.current().baggage());
+        }
         if (route.equals("drop")) {
             request.startAsync().setTimeout(1);
         } else if (manner.equals("servlet-async")) {

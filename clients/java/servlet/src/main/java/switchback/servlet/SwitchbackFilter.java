@@ -9,6 +9,8 @@ import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.List;
 import switchback.Node;
 import switchback.Visit;
@@ -56,7 +58,9 @@ public final class SwitchbackFilter implements Filter {
                 detach.run();
             }
         } else if (request instanceof HttpServletRequest asked && measures(asked)) {
-            WatchedRequest watched = new WatchedRequest(asked, (HttpServletResponse) response, node.visit());
+            Enumeration<String> baggage = asked.getHeaders("baggage");
+            Visit visit = node.visit(baggage == null ? null : Collections.list(baggage));
+            WatchedRequest watched = new WatchedRequest(asked, (HttpServletResponse) response, visit);
             try {
                 request.setAttribute(ATTRIBUTE, watched);
                 pass(watched, watched.response, chain, watched);

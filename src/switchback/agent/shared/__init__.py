@@ -1,0 +1,1 @@
+"""One target that several clusters share, such as a connection pool."""

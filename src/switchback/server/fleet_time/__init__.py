@@ -1,0 +1,1 @@
+"""The time that a majority of servers agree on. `state` has the rules, and `keeper` does the I/O."""

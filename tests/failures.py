@@ -1,0 +1,33 @@
+"""Print each failure as it happens, so that a run that is stopped still tells why."""
+
+import pytest
+
+
+class Printer:
+    def __init__(self, config: pytest.Config) -> None:
+        self._plugins = config.pluginmanager
+        self._failed: set[str] = set()
+
+    @pytest.hookimpl(trylast=True)
+    def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
+        terminal = self._plugins.get_plugin("terminalreporter")
+        if report.failed:
+            terminal.line("")
+            terminal.write_sep("_", f"{report.when} of {report.nodeid} failed", red=True)
+            terminal.line(report.longreprtext)
+            self._failed.add(report.nodeid)
+        if report.when == "teardown" and report.nodeid in self._failed:
+            for title, text in report.sections:  # Fixtures print their servers' logs as they end.
+                terminal.line("")
+                terminal.write_sep("-", f"{title}, {report.nodeid}")
+                terminal.line(text)
+        terminal.flush()
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--failures-at-once", action="store_true", help=__doc__)
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    if config.getoption("failures_at_once") and not hasattr(config, "workerinput"):
+        config.pluginmanager.register(Printer(config))
