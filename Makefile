@@ -7,7 +7,7 @@ C_SOURCES := $(wildcard src/switchback/*/*.c)
 MAX_WORKERS ?= 30
 TOOLS := etcd valkey seaweedfs promtool prometheus alertmanager sign-in-provider targets victoria-metrics kubernetes browsers node-example newest-python free-threaded-python
 
-.PHONY: demo test go go-check go-example java newest-java tomcat java-check java-example pytest compiled-tests lint sanitize install $(TOOLS) nats valkey-example prometheus-example pgbouncer-example kubernetes-example lock clean
+.PHONY: demo test go go-check go-example java newest-java tomcat java-check java-example pytest compiled-tests lint sanitize install $(TOOLS) nats valkey-example prometheus-example kubernetes-example lock clean
 
 demo: install
 	$(BIN)/switchback demo
@@ -199,9 +199,6 @@ kubernetes-example: etcd kubernetes
 
 prometheus-example: prometheus
 	$(BIN)/python examples/prometheus-metrics/run.py
-
-pgbouncer-example: etcd targets
-	$(BIN)/python examples/pgbouncer/run.py
 
 # After a change to the dependencies in pyproject.toml.
 lock:

@@ -142,6 +142,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Doors: a node stays connected, whoever owns its shard](doors.md)
 - [A shard's life has names, and its step does nothing by itself](pure-step.md)
 - [Plain names, in one step](plain-names.md)
+- [Build on the work that never landed, without its features](choice-of-base.md)
 - [One assigner, and one heartbeat a server](one-assigner.md)
 - [Failover](failover.md)
 - [Ten times Farepath](tenfold.md)

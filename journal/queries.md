@@ -1,5 +1,7 @@
 # Measuring by a query
 
+*This feature was taken out before it was released. [The choice of a base](choice-of-base.md) says why, and how to bring it back.*
+
 ## Problem
 
 Bookings live in a warehouse, and many teams' figures only in Datadog. A command that gives a count and a sum for a cluster and a window

@@ -6,10 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.analysis.checks.by_arm import Lean
-from switchback.analysis.inputs.absences import Absences, absences_of
 from switchback.analysis.results import read_run, results
-from switchback.ledger.seal import Gone, Member, Missing
-from switchback.schedule.plan import KEPT
+from switchback.ledger.seal import Gone, Missing
 from switchback.schedule.versions import ExperimentRecord
 from switchback.timing import BATCH_INTERVAL_US
 from tests.analysis.fleets import SECOND_US, Fleet, scaled
@@ -31,17 +29,6 @@ def test_two_deploys_that_kill_every_node_lose_only_their_last_seconds():
             fleet.kill(cluster, PLAN.start_of(block) + 3 * HOUR_US // 4, fleet.nodes)
     assert 0 < lost_shares(fleet.seals()).mean() < 1e-4
     assert answer(fleet.seals()).verdict == "better"
-
-
-@pytest.mark.parametrize("reason", ["uncertain", "silent"])
-def test_a_query_s_gap_is_the_whole_cluster_s_however_many_apps_it_has_and_is_no_death(reason):
-    seal = Fleet(PLAN).seals()[0]
-    edges_us = seal.plan.edges_us()
-    gap = Missing("q", "query warehouse", edges_us[KEPT.start + 3], seal.plan.end_us, reason)
-    seal = replace(seal, roster=(*seal.roster, Member("q", gap.node, "source")), missing=(gap,))
-    found = Absences(*absences_of(seal, 1000))
-    assert (found.certain, found.fell_silent) == (pytest.approx(0.5), 0)
-    assert "q" not in seal.serving() and len(seal.serving()) > 1
 
 
 def test_machines_that_vanish_at_random_seldom_cost_the_verdict():

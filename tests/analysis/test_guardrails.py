@@ -222,12 +222,3 @@ def test_a_guardrails_suspect_check_leaves_the_verdict_undecided():
     ]
     assert doubted and {look.verdict for look in doubted} == {"undecided"}
     assert "the guardrail error is in doubt: one arm records more invalid values" in doubted[0].headline
-
-
-@pytest.mark.parametrize(("level", "verdict"), [(0.0, "withheld"), (0.8, "better")])
-def test_a_good_outcome_that_a_query_never_shows_clears_nothing(level, verdict):
-    table = World().table(experiment())
-    counts = table.series["latency_ms"].counts
-    booked = Series(counts, level * counts, Metric("higher", margin=0.04, query="warehouse"))
-    found = analyze(replace(table, series=table.series | {"booked": booked}))
-    assert found.verdict == verdict and ("a sum of 0 in every window" in str(found.reasons)) == (not level)

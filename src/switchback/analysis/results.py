@@ -482,7 +482,7 @@ def _question(version: Version) -> bytes:
     experiment = version.experiment
     parts = experiment.control, experiment.treatment, experiment.washout_us, experiment.primary
     metric = experiment.metrics[experiment.primary_metric]
-    made_of = metric.series, metric.per, metric.scale, metric.series_unit, metric.query
+    made_of = metric.series, metric.per, metric.scale, metric.series_unit
     return msgspec.json.encode((*parts, experiment.tossing, made_of), order="sorted")
 
 

@@ -188,12 +188,6 @@ class Node(_Named, frozen=True):
     watermark_us: int
     silent_us: int
     marked: bool
-    lag_us: int = 0
-    """How old its watermark may be while all is well. Only a query has any."""
-
-    @property
-    def paced_us(self) -> int:
-        return self.watermark_us + self.lag_us
 
 
 class WaitingBlock(msgspec.Struct, frozen=True):

@@ -18,8 +18,6 @@ class CheckRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
     """In place of `treatment`."""
     may_evict: bool = False
     """As in the experiment's file."""
-    queries: Annotated[dict[Label, Label], msgspec.Meta(max_length=MAX_METRICS)] = {}
-    """By metric, the name of the agent whose query would make it."""
 
 
 class MetricReading(msgspec.Struct, frozen=True):
@@ -44,7 +42,7 @@ class ClusterCheck(msgspec.Struct, frozen=True):
     recorded: list[MetricReading] = []
     """Every metric that its nodes have lately recorded."""
     series: list[MetricReading] = []
-    """From each agent that answered, one for each of the request's rules, or of its own queries."""
+    """From each agent that answered, one for each of the request's rules."""
     sources: int = 0
     """How many those agents sampled."""
     silent: list[str] = []

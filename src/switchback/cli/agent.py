@@ -18,7 +18,6 @@ from switchback.agent import sidecar
 from switchback.agent.central import agent as central
 from switchback.agent.central.options import CentralOptions
 from switchback.agent.options import Options, Scraping
-from switchback.agent.query import agent as querying
 from switchback.agent.series.discovery import Discovery, is_url, scrape_url
 from switchback.agent.series.source import MAX_SOURCES
 from switchback.agent.shared.names import is_pattern
@@ -36,7 +35,6 @@ from switchback.schedule.selectors import parse_matchers, plain_name
 from switchback.service.logs import add_fields, start_logging
 from switchback.service.renewing import RenewingTls
 from switchback.wire.limits import check_cluster_name, check_label
-from switchback.wire.queries import is_query_name
 from switchback.wire.source_names import without_secrets
 from switchback.wire.vouch import CacheState
 
@@ -56,14 +54,13 @@ _CENTRAL_OPTIONS = {
     "no_tls",
     "state_dir",
 }
-_QUERY_OPTIONS = {"query", "arrives_within", "cluster", "name", "timeout", "state_dir"}
 
 
 @click.command()
 @click.option(
     "--cluster",
     help="That of the service or the app, or a pattern such as 'web-*' for a target that several share. "
-    "--prometheus and --query read all, unless it is given.",
+    "--prometheus reads all, unless it is given.",
 )
 @click.option("--name", help="Names what it drives. Keep it the same across restarts. [default: HOST:PORT]")
 @click.option(
@@ -120,10 +117,6 @@ _QUERY_OPTIONS = {"query", "arrives_within", "cluster", "name", "timeout", "stat
     metavar="TIME",
     help="--prometheus has a series' next sample within this time of its last. [default: 2m]",
 )
-@click.option(
-    "--query", metavar="COMMAND", help="Prints a count and a sum for a cluster and a window, as JSON."
-)
-@click.option("--arrives-within", metavar="TIME", help="The store of --query has every row within this time.")
 @click.option("--listen", metavar="[IP:]PORT", help="Serve OFREP and record calls, by default on loopback.")
 @click.option("--monitor", metavar="[IP:]PORT", help="Serve only health and metrics. --listen has them too.")
 @click.option("--certificate", type=Path, help="Serve every port with TLS. Needed off loopback.")
@@ -139,7 +132,7 @@ _QUERY_OPTIONS = {"query", "arrives_within", "cluster", "name", "timeout", "stat
     metavar="TIME",
     help="Between readings. [default: 100ms for one Valkey, 500ms for several, else 1s]",
 )
-@click.option("--timeout", metavar="TIME", help="For one call or command. [default: 1m for --query, else 3s]")
+@click.option("--timeout", metavar="TIME", default="3s", show_default=True, help="For one call or command.")
 @click.option(
     "--converges-within",
     metavar="TIME",
@@ -174,30 +167,19 @@ def agent(
     by: str | None,
     replica_label: str | None,
     samples_within: str | None,
-    query: str | None,
-    arrives_within: str | None,
     listen: str | None,
     monitor: str | None,
     certificate: Path | None,
     key: Path | None,
     no_tls: bool,
     poll: str | None,
-    timeout: str | None,
+    timeout: str,
     converges_within: str | None,
     state_dir: Path | None,
     retire: bool,
 ) -> None:
     """Drive a service's settings, read the metrics that apps export, or serve apps in any language."""
     token = os.environ.get(TOKEN_VARIABLE) or None
-    if query is not None:
-        asking = _query_options(
-            query, arrives_within, cluster or "*", name or "query", timeout or "1m", state_dir
-        )
-        start_logging("agent")
-        add_fields(agent=asking.name)
-        return querying.run(asking)
-    if arrives_within:
-        raise InputError("--arrives-within needs --query.")
     if prometheus is not None:
         monitored = _address("--monitor", monitor) if monitor else None
         tls = _tls([monitored[0]] if monitored else [], certificate, key, no_tls)
@@ -223,7 +205,7 @@ def agent(
     if primary and not sentinel:
         raise InputError("--primary is a name among Sentinels, so it needs --sentinel.")
     url = url or seed or sentinel
-    timeout_s = _duration_us("--timeout", timeout or "3s", 100_000) / SECOND_US
+    timeout_s = _duration_us("--timeout", timeout, 100_000) / SECOND_US
     if sum(map(bool, (url or apply or read, kubernetes))) > 1:
         raise InputError("An agent drives one thing. Give --valkey, or --kubernetes, or --apply and --read.")
     if (seed or sentinel) and (apply or read):
@@ -279,30 +261,6 @@ def _label_name(option: str, given: str | None, default: str) -> str:
     return plain_name(name)
 
 
-def _refuse_others(option: str, allowed: set[str]) -> None:
-    context = click.get_current_context()
-    for each in context.command.params:
-        is_given = context.get_parameter_source(each.name or "") is ParameterSource.COMMANDLINE
-        if is_given and each.name not in allowed:
-            raise InputError(f"With {option}, an agent only measures. Run another for {each.opts[0]}.")
-
-
-def _query_options(
-    command: str, within: str | None, clusters: str, name: str, timeout: str, state_dir: Path | None
-) -> querying.QueryOptions:
-    _refuse_others("--query", _QUERY_OPTIONS)
-    check_cluster_name(clusters.replace("*", "x"))
-    if not is_query_name(name):
-        raise InputError("With --query, --name takes up to 64 letters, digits, dots, dashes and underscores.")
-    if not within:
-        raise InputError(
-            "--query needs --arrives-within: how long a row can take to reach its store, such as 2h."
-        )
-    words, timeout_s = _words("--query", command), _duration_us("--timeout", timeout, 100_000) / SECOND_US
-    within_us = _duration_us("--arrives-within", within, SECOND_US, 24 * 3600 * SECOND_US)
-    return querying.QueryOptions(load_config(None), name, state_dir, clusters, words, timeout_s, within_us)
-
-
 def _store_options(
     url: str,
     by: str | None,
@@ -312,7 +270,11 @@ def _store_options(
     name: str | None,
     state_dir: Path | None,
 ) -> CentralOptions:
-    _refuse_others("--prometheus", _CENTRAL_OPTIONS)
+    context = click.get_current_context()
+    for each in context.command.params:
+        is_given = context.get_parameter_source(each.name or "") is ParameterSource.COMMANDLINE
+        if is_given and each.name not in _CENTRAL_OPTIONS:
+            raise InputError(f"With --prometheus, an agent only measures. Run another for {each.opts[0]}.")
     if cluster is not None:
         check_cluster_name(cluster)
     check_label("--name", name := name or "prometheus")

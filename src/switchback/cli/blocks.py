@@ -193,19 +193,13 @@ def mark(cluster: str, targets: tuple[str, ...], silent: bool, gone: bool, as_js
         say(f"Marked {clean(node.node)} (stream {node.stream}) {'gone' if gone else 'missing'}.{undone}")
 
 
-def _why_awaited(node: Node) -> str:
-    if node.lag_us and node.connected:
-        return f"answered up to {format_instant(node.watermark_us)}"
-    return f"silent {_seconds(node.silent_us)}"
-
-
 def print_waiting(waiting: Sequence[WaitingBlock], title: str) -> None:
     if not waiting:
         return
     say(f"\n{title}")
     rows = []
     for block in waiting:
-        names = [f"{n.node} ({_why_awaited(n)})" for n in block.waiting_for[:_NAMES_SHOWN]]
+        names = [f"{n.node} (silent {_seconds(n.silent_us)})" for n in block.waiting_for[:_NAMES_SHOWN]]
         names += [f"{block.awaited - len(names):,} more"] if block.awaited > len(names) else []
         numbers = f"{block.block} and {block.later:,} later" if block.later else str(block.block)
         whom = ", ".join(names) or "no node"

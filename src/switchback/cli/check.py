@@ -15,7 +15,6 @@ from switchback.schedule.experiment import Experiment
 from switchback.schedule.groups import in_one_group
 from switchback.schedule.implied import with_implied
 from switchback.schedule.rules import suggestion
-from switchback.wire.queries import PREFIX
 from switchback.wording.format import count, listed, number
 
 _AT_ONCE = 16
@@ -57,7 +56,6 @@ def check_fleet(
         experiment.series_rules,
         experiment.candidates,
         experiment.may_evict,
-        experiment.queries,
     )
     checks = ask_clusters(client, experiment.weights, request)
     found, live = Findings(), {cluster: check for cluster, check in checks.items() if check.nodes}
@@ -180,29 +178,17 @@ def _check_metrics(experiment: Experiment, checks: Checks, found: Findings) -> N
     if silent := [f"{name} of {cluster}" for cluster, check in checks.items() for name in check.silent]:
         found.unchecked.append(f"The series that {listed(silent)} reads, since it gave no answer.")
     for metric in (name for name in experiment.expected_metrics if name not in companions):
-        query = experiment.queries.get(metric, "")
-        is_read = metric in rules or bool(query)
         by_cluster = {
-            cluster: [r for r in (check.series if is_read else check.recorded) if r.metric == metric]
+            cluster: [r for r in (check.series if metric in rules else check.recorded) if r.metric == metric]
             for cluster, check in checks.items()
         }
         readings = [reading for some in by_cluster.values() for reading in some if not reading.problem]
         unit = experiment.all_metrics[metric].unit if metric in experiment.all_metrics else ""
-        found.metrics.append(Finding(metric, _reading(readings, unit, is_read)))
+        found.metrics.append(Finding(metric, _reading(readings, unit, metric in rules)))
         if metric in rules:
             found.problems += _blind_series(metric, by_cluster)
             unseen = [cluster for cluster, check in checks.items() if not check.sources]
             why = "no agent there has a source to read"
-        elif query:
-            found.problems += _blind_series(metric, by_cluster)
-            unseen, why = [], ""
-            if lacking := [
-                c for c, each in checks.items() if not (by_cluster[c] or PREFIX + query in each.silent)
-            ]:
-                found.problems.append(
-                    f"No agent in {listed(lacking)} answers for {metric}. Start one with "
-                    f"`switchback agent --name {query} --query COMMAND --arrives-within TIME`."
-                )
         else:
             blind = {name: check for name, check in checks.items() if check.recorded and not by_cluster[name]}
             known = {reading.metric for check in blind.values() for reading in check.recorded}

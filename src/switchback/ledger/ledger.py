@@ -20,7 +20,7 @@ from typing import Literal
 import msgspec
 
 from switchback.errors import FormatError
-from switchback.ledger import appliers, calls, deaths, gaps, late_answers, queries, sealing, sources
+from switchback.ledger import appliers, calls, deaths, gaps, late_answers, sealing, sources
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.fold import Kinds, RunningTotals
@@ -353,9 +353,7 @@ class Ledger:
 
     def _take_source_or_target(self, record: Deliver, batch: Batch) -> None:
         state, stream = self.state, self.state.roster.streams[batch.stream]
-        if stream.query:
-            queries.take(state, batch, is_forwarded=record.is_forwarder)
-        elif stream.role == "source" and stream.ended_us is None:
+        if stream.role == "source" and stream.ended_us is None:
             sources.claim(state, batch.stream)
         if (report := batch.cache) is not None and report.source:
             sources.take(state, batch.stream, report.source)
@@ -406,7 +404,6 @@ class Ledger:
             join.stream,
             RosterEntry(join.node, join.role, join.born_us, join.born_us, join.born_us, state.worked_us),
         )
-        queries.join(stream)
         if join.is_forwarder:
             stream.ended_us = stream.born_us
             return
@@ -426,25 +423,21 @@ class Ledger:
         mark.gone_us = None
         if join.role == "agent":
             state.targets.enrol(join.node, state.roster.streams[join.stream].born_us)
-        if join.role != "source":
-            sources.take_back(state, join.stream)
-        elif not state.roster.streams[join.stream].query:
+        if join.role == "source":
             sources.claim(state, join.stream)
+        else:
+            sources.take_back(state, join.stream)
 
     def _release(self, stream_id: str) -> None:
         """The stream has ended."""
-        queries.release(self.state, stream_id)
         sources.release(self.state, stream_id)
         self.state.callbacks.end(stream_id, self.state.open_plans(), self.state.at_us)
 
     def _leave(self, leave: Leave) -> None:
         state = self.state
         stream = state.roster.streams[leave.stream]
-        if stream.query and queries.close(state, leave.stream):
-            state.progress[leave.stream].closed = True
-            return
         sealing.note_report(state, stream, inf)
-        lost_until_us = 0 if stream.query else min(leave.lost_until_us or 0, state.at_us)
+        lost_until_us = min(leave.lost_until_us or 0, state.at_us)
         state.roster.add_gap(leave.stream, stream.watermark_us, lost_until_us, "lost")
         stream.ended_us = max(stream.watermark_us, stream.latest_us, lost_until_us)
         self._release(leave.stream)

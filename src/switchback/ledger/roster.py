@@ -10,7 +10,6 @@ from switchback.ledger.seal import Gone, Member, Missing, MissingReason
 from switchback.schedule.plan import BlockPlan
 from switchback.wire.limits import MAX_METRICS
 from switchback.wire.node_report import NodeReport
-from switchback.wire.queries import QueryState
 from switchback.wire.series import SourceState, Uncertain, merged
 
 GONE_LISTED_US = 24 * 3600 * SECOND_US
@@ -22,14 +21,6 @@ MAX_SPANS_IN_SEAL = 20_000
 """Past this, each stream's later spans are named as one."""
 _MAX_GAPS = 256
 """For one stream. Past this, its last gap is widened to cover the new one."""
-
-
-class Querying(msgspec.Struct, array_like=True, gc=False):
-    """Where a query's stream stands. See `ledger.queries`."""
-
-    owns: bool = False
-    has_closed: bool = False
-    said: QueryState = QueryState()
 
 
 class RosterEntry(msgspec.Struct, array_like=True, gc=False):
@@ -57,12 +48,6 @@ class RosterEntry(msgspec.Struct, array_like=True, gc=False):
     """Where its batches last came from, so that a new owner can tell if it goes on elsewhere."""
     clients: dict[str, int] | None = None
     """Those of a relay that have not left, and when each joined."""
-    query: Querying | None = None
-
-    @property
-    def stands_by(self) -> bool:
-        """Another stream answers its query, if any does."""
-        return self.query is not None and not self.query.owns
 
     @property
     def takes_questions(self) -> bool:
@@ -73,14 +58,8 @@ class RosterEntry(msgspec.Struct, array_like=True, gc=False):
         """The agent that stopped reading this source while it lived, until somebody answers for it again."""
         return self.source.left_by if self.source else ""
 
-    def lag_us(self, now_us: int) -> int:
-        """How old its watermark may be while all is well."""
-        if self.query is None:
-            return 0
-        return self.query.said.lag_us if self.query.owns else max(now_us - self.watermark_us, 0)
-
     def owes(self, plan: BlockPlan) -> bool:
-        return self.ended_us is None and self.watermark_us < plan.end_us and not self.stands_by
+        return self.ended_us is None and self.watermark_us < plan.end_us
 
     def lived_in(self, plan: BlockPlan) -> bool:
         return self.born_us < plan.end_us and (self.ended_us is None or self.ended_us >= plan.start_us)
@@ -119,7 +98,7 @@ class Roster(msgspec.Struct, array_like=True):
     ) -> None:
         """`node` names a client of the stream."""
         stream = self.streams[stream_id]
-        if from_us >= to_us or stream.stands_by:
+        if from_us >= to_us:
             return
         gaps = stream.gaps
         if len(gaps) >= _MAX_GAPS:

@@ -7,7 +7,6 @@ from blake3 import blake3
 
 from switchback import formats
 from switchback.schedule.plan import KEPT, BlockPlan
-from switchback.wire.queries import PREFIX
 from switchback.wire.series import NameUse, Vanishing
 from switchback.wire.stamp import Arm
 
@@ -47,10 +46,6 @@ class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stream: str
     node: str
     role: str
-
-    @property
-    def is_query(self) -> bool:
-        return self.role == "source" and self.node.startswith(PREFIX)
 
 
 MissingReason = Literal["silent", "operator", "dropped", "lost", "unscheduled", "unread", "uncertain"]
@@ -253,9 +248,8 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
 
     def serving(self) -> set[str]:
         """The listed streams that share the cluster's requests: its apps and sources, or else all."""
-        members = [member for member in self.roster if not member.is_query]
-        apps = {member.stream for member in members if member.role in SERVING_ROLES}
-        return apps or {member.stream for member in members}
+        apps = {member.stream for member in self.roster if member.role in SERVING_ROLES}
+        return apps or {member.stream for member in self.roster}
 
     @property
     def counts(self) -> dict[str, int]:

@@ -61,14 +61,6 @@ def _left(state: State) -> list[RosterEntry]:
     return [each for each in state.roster.streams.values() if each.left_by]
 
 
-def close_left(state: State, name: str) -> bool:
-    """The source has an owner again. Return whether it was named missing until now."""
-    _close(
-        state, left := [each for each in _left(state) if name in (identity_of(each.node), _server_of(each))]
-    )
-    return bool(left)
-
-
 def _close(state: State, streams: list[RosterEntry]) -> None:
     agents = {each.left_by for each in streams}
     for stream in streams:
@@ -101,7 +93,7 @@ def _claim(state: State, stream_id: str, name: str) -> None:
     roster = state.roster
     last = roster.owners.get(name)
     if last is None or (last.stream != stream_id and last.ended_us is not None):
-        close_left(state, name)
+        _close(state, [each for each in _left(state) if name in (identity_of(each.node), _server_of(each))])
     if last is None:
         from_us = state.open_from_us - OWNER_KEPT_US
         roster.owners[name] = Owner(stream_id, max(from_us, state.restored_us or 0), None)
@@ -236,7 +228,7 @@ def take(state: State, stream_id: str, report: SourceReport) -> None:
     for span in report.stood_by if reads_another_process(state, stream) else ():
         roster.add_uncertain(stream_id, msgspec.structs.replace(span, to_us=min(span.to_us, state.at_us)))
     if agent:
-        leave_open(state, stream_id, agent)
+        _leave_open(state, stream_id, agent)
     for tally in state.tallies:
         if tally.plan.start_us <= report.time_us < tally.plan.end_us:
             state.targets.note_interval(tally.plan, report.interval_us)
@@ -252,7 +244,7 @@ def _note_vanished(tally: Tally, told: Iterable[Vanishing]) -> None:
         tally.vanished = Vanished(len(its), its).plus(tally.vanished)
 
 
-def leave_open(state: State, stream_id: str, agent: str) -> None:
+def _leave_open(state: State, stream_id: str, agent: str) -> None:
     """A last report may be delivered only after the next agent, or the next owner, has begun."""
     roster, stream = state.roster, state.roster.streams[stream_id]
     owner, left_us = roster.owners.get(identity_of(stream.node)), stream.watermark_us

@@ -67,7 +67,7 @@ class Board:
     def post(self, grant_state: GrantState) -> None:
         """Without the rules for series, which only an agent reads, and for which there may be no room."""
         experiments = tuple(
-            replace(grant, runs=tuple(replace(run, rules=(), is_queried=False) for run in grant.runs))
+            replace(grant, runs=tuple(replace(run, rules=()) for run in grant.runs))
             for grant in grant_state.experiments
         )
         posted = grant_state._replace(experiments=experiments, applied=None)

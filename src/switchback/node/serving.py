@@ -1,4 +1,4 @@
-"""What an app says of its arms in the experiments that series or queries measure. No I/O, and no clock.
+"""What an app says of its arms in the experiments that series measure. No I/O, and no clock.
 
 A series has no stamp, so it counts only while every app of its cluster vouches: see `ledger.measured_apps`.
 A process answers for the time from its connecting until it begins to close. Its first `START_US` are left
@@ -20,9 +20,7 @@ START_US = 2 * SECOND_US
 
 
 def measured_in(grant_state: GrantState) -> tuple[ExperimentGrant, ...]:
-    return tuple(
-        grant for grant in grant_state.experiments if any(run.rules or run.is_queried for run in grant.runs)
-    )
+    return tuple(grant for grant in grant_state.experiments if any(run.rules for run in grant.runs))
 
 
 class ServingReports:

@@ -595,7 +595,6 @@ def _check_settings(version: Version, other: ExperimentRecord) -> None:
 def _made_differently(one: Experiment, other: Experiment) -> str | None:
     ours, theirs = (
         {rule.metric: (rule.series, rule.per, rule.scale, rule.unit) for rule in each.series_rules}
-        | each.queries
         for each in (one, other)
     )
     shared = {*one.expected_metrics} & {*other.expected_metrics}

@@ -80,13 +80,6 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     """A quantile that is not among these shares the mean's margin."""
     worth: tuple[float, str] | None = None
     """What one unit of it is worth, and the currency. For a ratio, one unit of its numerator."""
-    query: str = ""
-    """If set, the agents with this name make the metric, from a command's counts and sums."""
-
-    @property
-    def is_from_totals(self) -> bool:
-        """An agent makes its rows, so they are no requests that a node has counted."""
-        return bool(self.series or self.query)
 
     def of_quantile(self, quantile: float | None) -> "Metric":
         """With the margin of that quantile, or with None that of the mean."""
@@ -305,11 +298,6 @@ class Experiment(
             for name, metric in self.all_metrics.items()
             if metric.series
         )
-
-    @property
-    def queries(self) -> dict[str, str]:
-        """By metric, the name of the agent whose query makes it."""
-        return {name: metric.query for name, metric in self.all_metrics.items() if metric.query}
 
     @property
     def summaries(self) -> int:

@@ -77,7 +77,6 @@ METRIC_EXAMPLES = {
     "scale": "scale = 1000",
     "gauge": 'gauge = "mean", or gauge = "sum"',
     "counter": 'counter = "added", or counter = "observed"',
-    "query": 'query = "warehouse"',
 }
 _KINDS = {
     str: "text",
@@ -472,7 +471,6 @@ def _metric(field: str, value: Any, primary_quantile: float | None) -> Metric:
         ratio=ratio,
         precision_percent=precision,
         series=text("series"),
-        query=text("query"),
         per=text("per"),
         scale=number("scale"),
         gauge=_choice(f"{field}.gauge", table["gauge"], ("mean", "sum")) if "gauge" in table else None,

@@ -150,7 +150,6 @@ class Schedule:
                     withdrawn=tuple(arm for arm, name in enumerate(names) if name in withdrawn),
                     may_evict=version.experiment.may_evict,
                     is_default=is_default,
-                    is_queried=bool(version.experiment.queries),
                 )
             )
             for version, blocks in self.record.spans(first_block, end_block)

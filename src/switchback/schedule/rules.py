@@ -19,7 +19,6 @@ from switchback.schedule.plan import KEPT_SLICES
 from switchback.schedule.selectors import parse_selectors
 from switchback.wire import labels
 from switchback.wire.limits import MAX_CANDIDATES, MAX_LABEL_CHARACTERS, MAX_METRICS, NAME_PATTERN
-from switchback.wire.queries import is_query_name
 
 MAX_CLUSTERS = 2000
 MAX_BLOCKS = 1_000_000
@@ -101,7 +100,6 @@ def check(experiment: Experiment) -> None:
     for name, metric in metrics.items():
         _check_metric(name, metric)
         _check_ratio(name, metrics)
-        _check_query(name, metrics)
         _check_series(name, metrics)
         _check_worth(name, metric)
     _check_reported(experiment)
@@ -429,32 +427,6 @@ def _check_ratio(name: str, metrics: dict[str, Metric]) -> None:
             raise refuse(f"metrics.{name}.{field}", f"use a name of 1 to {MAX_LABEL_CHARACTERS} characters.")
         if part in metrics and metrics[part].ratio:
             raise refuse(f"metrics.{name}.{field}", f"{part!r} is a ratio. Name a metric that nodes record.")
-
-
-def _check_query(name: str, metrics: dict[str, Metric]) -> None:
-    metric, field = metrics[name], f"metrics.{name}"
-    for part in metric.ratio or ():
-        if part in metrics and metrics[part].query:
-            raise refuse(field, f"{part!r} is from a query. Let a query's own count be the denominator.")
-    if not metric.query:
-        return
-    if not is_query_name(metric.query):
-        raise refuse(
-            f"{field}.query",
-            'give the --name of an agent that has --query, such as query = "warehouse". The query itself '
-            "belongs in that agent's command.",
-        )
-    if not name.isprintable():
-        raise refuse(field, "its command is given its name, so use one that can be printed.")
-    if metric.halt_above is not None or metric.halt_below is not None:
-        raise refuse(field, "a query answers too late for a limit. Put that on a metric that apps record.")
-    made_of = metric.series, metric.per, metric.scale, metric.gauge, metric.counter, metric.ratio
-    if any(made_of) or metric.quantiles or metric.precision_percent:
-        raise refuse(
-            f"{field}.query",
-            "a query gives only a count and a sum, so it takes no `quantiles`, `precision`, `series`, `per`, "
-            "`scale`, `gauge`, `counter`, `numerator` or `denominator`. Do that work in the command.",
-        )
 
 
 def _check_series(name: str, metrics: dict[str, Metric]) -> None:

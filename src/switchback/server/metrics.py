@@ -169,7 +169,7 @@ def _add_cluster(
     gauge(
         "backlog_seconds",
         "How far the slowest connected stream's watermark is behind.",
-        _age_s((roster[key].watermark_us + roster[key].lag_us(now_us) for key in connected), now_us),
+        _age_s((roster[key].watermark_us for key in connected), now_us),
     )
     gauge(
         "seal_lag_seconds",

@@ -24,7 +24,6 @@ import msgspec
 from switchback import formats
 from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.limits import MAX_EXPERIMENTS, Count, Instant, Label, Name, StreamId
-from switchback.wire.queries import OpenBlocks
 from switchback.wire.rounding import Rounding
 from switchback.wire.series import SeriesRule
 from switchback.wire.vouch import CacheQuestion, CacheReport, CacheState
@@ -195,8 +194,6 @@ class GrantedRun(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     """An agent may apply an arm that could evict what control keeps."""
     is_default: bool = False
     """A launch has been handed over. Control has treatment's settings, and an agent lets go of them."""
-    is_queried: bool = False
-    """A query makes one of its metrics. Like a series, that has no stamps."""
 
     def cancelled(self, earlier: tuple[dict[str, Any], ...]) -> "GrantedRun":
         """With the settings of the version that was in force at a halt, which may have had other arms."""
@@ -284,8 +281,6 @@ class Grant(Message, frozen=True, tag=19):
     """See `wire.replacements`."""
     gather_us: Count = 0
     """Take turns just before the multiples of this, unless it is 0. See `timing.next_turn_us`."""
-    open_blocks: OpenBlocks | None = None
-    """For the owner of a query."""
 
 
 class Closed(Message, frozen=True, tag=20):

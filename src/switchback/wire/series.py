@@ -8,7 +8,6 @@ import msgspec
 from msgspec import Meta
 
 from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS, MAX_METRICS, Count, Instant, Label
-from switchback.wire.queries import QueryState
 
 MAX_PROBLEMS = 24
 MAX_NAME_USES = 1024
@@ -106,8 +105,6 @@ class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     central: bool = False
     """It is a store of many processes' series, such as a Prometheus."""
     names: Annotated[tuple[NameUse, ...], Meta(max_length=MAX_NAME_USES)] = ()
-    query: QueryState | None = None
-    """From the owner of a query."""
 
 
 def is_same_start(one_us: int, other_us: int) -> bool:

@@ -49,8 +49,6 @@ class CacheQuestion(msgspec.Struct, frozen=True, array_like=True):
     candidates: dict[str, dict[str, Any]] = {}
     """By name, the settings to try in place of `treatment`."""
     may_evict: bool = False
-    queries: dict[str, str] = {}
-    """By metric, the name of the agent that is to try its query."""
 
 
 class CacheAnswer(msgspec.Struct, frozen=True, array_like=True, gc=False):

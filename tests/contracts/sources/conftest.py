@@ -2,13 +2,13 @@ from dataclasses import replace
 
 import pytest
 
-from tests.contracts.sources.drivers import DRIVERS, OF_PROCESSES
+from tests.contracts.sources.drivers import DRIVERS
 from tests.contracts.sources.ledgers import ARMS, BLOCKS, METRICS, Ledgers, history_of
 from tests.contracts.sources.servers import Servers
 from verification.simulation.loop import simulate
 
 
-@pytest.fixture(params=OF_PROCESSES)
+@pytest.fixture(params=DRIVERS)
 def kind(request):
     return request.param
 

@@ -5,8 +5,6 @@
   until `story.until_s`. Its streams come from `servers.sources(cluster)`.
 """
 
-from tests.contracts.sources import central, otlp, query, scraped
+from tests.contracts.sources import central, otlp, scraped
 
-OF_PROCESSES = {"scraped": scraped, "collector": otlp, "sdk": otlp.direct, "central": central}
-DRIVERS = OF_PROCESSES | {"query": query}
-"""A query shows no process, so test_query.py holds it to the promises that do not speak of one."""
+DRIVERS = {"scraped": scraped, "collector": otlp, "sdk": otlp.direct, "central": central}

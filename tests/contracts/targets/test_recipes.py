@@ -7,7 +7,6 @@ import shutil
 import socket
 import subprocess
 import threading
-import time
 from contextlib import suppress
 from pathlib import Path
 from urllib.request import ProxyHandler, Request, build_opener
@@ -15,7 +14,6 @@ from urllib.request import ProxyHandler, Request, build_opener
 import pytest
 
 import switchback
-from switchback.wire.limits import guard_us_of
 from tests.agent.rig import BIN, ROOT, Agent, free_port, program
 from tests.contracts.targets.fleet import CONTROL, TREATMENT
 from tests.waiting import until
@@ -161,47 +159,3 @@ def test_a_recipe_counts_each_arm_only_while_it_serves_and_is_halted(rig, monkey
         for node in nodes:
             node.close()
     assert served() == CONTROL
-
-
-def test_the_query_seals_what_postgres_holds_though_its_agent_is_killed(rig, monkeypatch):
-    """The table has every search in advance, so no delay can change an answer."""
-    (text,) = (each for each in SECTIONS if "--query" in each)
-    variables = {"PGHOST": "127.0.0.1", "PGPORT": str(postgres(rig)), "PGUSER": "admin"}
-    for name, value in (variables | {"no_proxy": "127.0.0.1"}).items():
-        monkeypatch.setenv(name, value)
-    monkeypatch.setenv("PATH", str(BIN), prepend=os.pathsep)
-
-    def sql(command, database="shop"):
-        return subprocess.check_output(["psql", "-XAtc", command, database], text=True)
-
-    until(lambda: answer_of(lambda: sql("CREATE DATABASE shop", "postgres")))
-    sql(
-        "CREATE TABLE searches AS SELECT 'web-' || c AS cluster, now() + n * interval '20 ms' AS at, "
-        "n % (c + 2) = 0 AS booked FROM generate_series(1, 3) c, generate_series(-20000, 45000) n; "
-        "CREATE INDEX ON searches (cluster, at)"
-    )
-    (rig.folder / "bookings.sql").write_text(block("sql", text))
-    nodes = [switchback.connect(each) for each in CLUSTERS]
-    quick = block("toml", COMMON).replace('"20m"', '"6s"').replace('"5m"', '"3s"').replace('"14d"', '"24s"')
-    (file := rig.folder / "shared.toml").write_text(f'hold = "none"\n{quick}\n{block("toml", text)}')
-    assert all(node.wait_ready(90) for node in nodes)
-    until(lambda: "No agent in web-1" in rig.cli("create", "--check", file, check=False).stderr)
-    agent = Agent(rig, *shlex.split(block("sh", text).replace("within 2h", "within 8s"))[2:])
-    until(lambda: "from 3 sampled sources" in rig.cli("create", "--check", file, check=False).stdout)
-    rig.cli("create", file)
-    for node in nodes:
-        node.close()
-    for cluster in CLUSTERS:
-        rig.sealed_past("shared", cluster, 0)
-    agent.kill()
-    agent.start()
-    blocks = until(lambda: time.sleep(1) or (len(found := rig.json("blocks", "shared")) == 12 and found))
-    for each in blocks:
-        from_us, to_us = each["start_us"] + 3_000_000, each["end_us"] - guard_us_of(6_000_000)
-        held = sql(
-            f"SELECT count(*), sum(booked::int) FROM searches WHERE cluster = '{each['cluster']}' "
-            f"AND extract(epoch FROM at) * 1000000 BETWEEN {from_us} AND {to_us - 1}"
-        )
-        assert held == "{count}|{sum:.0f}\n".format_map(each["metrics"]["booked"])
-        assert not [span for span in each["missing"] if span["node"] == "query warehouse"]
-    assert rig.json("audit", "shared")["ok"]

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import logging
+import resource
 import signal
 import time
 
@@ -14,7 +15,7 @@ from switchback.agent.central.reader import ClusterReader
 from switchback.agent.central.store import ANY_PART, Answer, QueryRefusedError, Store
 from switchback.agent.preview import Previewer
 from switchback.agent.series.source import MAX_SOURCES, Source, warn_once
-from switchback.agent.series.sources import Sources, run_with_room
+from switchback.agent.series.sources import Sources
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import link_config_of
 from switchback.clock import SECOND_US
@@ -34,7 +35,12 @@ log = logging.getLogger("switchback")
 
 def run(options: CentralOptions) -> None:
     """Until SIGTERM or SIGINT."""
-    run_with_room(_Agent(options).run())
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard, max(soft, 16 * MAX_SOURCES)), hard))
+    try:
+        asyncio.run(_Agent(options).run())
+    except* SwitchbackError as errors:
+        raise errors.exceptions[0] from None
 
 
 class _Agent:

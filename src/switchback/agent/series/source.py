@@ -32,7 +32,6 @@ from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.batch import Death, Rows
 from switchback.wire.limits import MAX_GROUPS, MAX_METRICS
 from switchback.wire.messages import ExperimentGrant, Grant
-from switchback.wire.queries import QueryState
 from switchback.wire.series import (
     MAX_PROBLEM_CHARACTERS,
     MAX_PROBLEMS,
@@ -110,8 +109,6 @@ class Source(AgentStream):
         self._takes_deltas = self._may_be_another = False
         self.central: SourceState | None = None
         """Set if it stands for a whole cluster in a central store."""
-        self.query: QueryState | None = None
-        """Set if it owns a query."""
 
     @property
     def rules(self) -> Rules:
@@ -275,13 +272,13 @@ class Source(AgentStream):
         from_us = self._watermark_us or self._born_us
         settled = await self._sources.metered(meter.series, self._settling(meter, final=False))
         if meter is self.meter:
-            self.send(settled)
+            self._send(settled)
         elif now := self.now():  # Its lease lapsed meanwhile.
             self.doubt((from_us, now.high_us), "")
 
     def _settle_last(self) -> None:
         if self.meter and self.owns:
-            self.send(self._settling(self.meter, final=True)())
+            self._send(self._settling(self.meter, final=True)())
 
     def _settling(self, meter: Meter, *, final: bool) -> Callable[[], Settled]:
         return partial(meter.settle, self.stamps(), self.earliest_us, final)
@@ -303,12 +300,12 @@ class Source(AgentStream):
             self._report(self._watermark_us, uncertain=list(spans))
         for at in range(0, len(settled.vanished), MAX_GROUPS):
             self._report(self._watermark_us, vanished=settled.vanished[at : at + MAX_GROUPS])
-        self.send(Settled(settled.watermark_us, settled.parts, settled.unread))
+        self._send(Settled(settled.watermark_us, settled.parts, settled.unread))
 
     def report_now(self) -> None:
         self._report(self._watermark_us)
 
-    def send(self, settled: Settled) -> None:
+    def _send(self, settled: Settled) -> None:
         *earlier, last = settled.parts or [_NO_ROWS]
         for part in earlier:
             self._report(self._watermark_us, part=part)
@@ -478,7 +475,6 @@ class Source(AgentStream):
                 lacks=self.meter.lacks[:MAX_METRICS] if self.meter else (),
                 central=self.central is not None,
                 names=self.meter.names if self.meter else (),
-                query=self.query,
             ),
         )
         for each in set(self._told.problems) - set(told.problems):

@@ -2,16 +2,14 @@
 
 import asyncio
 import contextlib
-import resource
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import TypeVar
 
 from switchback.agent.series.peers import Peers
-from switchback.agent.series.source import MAX_SOURCES, Source
+from switchback.agent.series.source import Source
 from switchback.agent.series.stamps import Past
 from switchback.agent.stream import CLOSE_TIMEOUT_S, new_spool
-from switchback.errors import SwitchbackError
 from switchback.node.grant_holder import GrantHolder
 from switchback.node.link.config import LinkConfig
 from switchback.node.spool.orphans import new_folder
@@ -21,19 +19,6 @@ from switchback.wire.messages import Role
 _LARGE_BYTES, _MANY_SERIES = 512 << 10, 3000
 
 Result = TypeVar("Result")
-
-
-def run_with_room(agent: Coroutine[None, None, None]) -> None:
-    """Run one that has a source for each of many clusters, with enough files for them."""
-    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard, max(soft, 16 * MAX_SOURCES)), hard))
-    try:
-        asyncio.run(agent)
-    except* SwitchbackError as errors:
-        first: BaseException = errors
-        while isinstance(first, BaseExceptionGroup):
-            first = first.exceptions[0]
-        raise first from None
 
 
 class Sources:

@@ -39,7 +39,7 @@ class Command:
         self._identity = f"command:{hashlib.sha256(ascii(place).encode()).hexdigest()[:16]}"
 
     def read(self, interrupted: threading.Event | None = None) -> Reading:
-        output = run(self._read, b"", self._timeout_s, interrupted or threading.Event())
+        output = self._run(self._read, b"", interrupted or threading.Event())
         try:
             printed = msgspec.json.decode(output, type=Settings)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -63,50 +63,49 @@ class Command:
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
         given = msgspec.json.encode(change.values) + b"\n"
-        run(self._apply, given, self._timeout_s, interrupted, os.environ | {RESTART_VARIABLE: change.restart})
+        self._run(self._apply, given, interrupted, os.environ | {RESTART_VARIABLE: change.restart})
 
     def refusal(self, values: Settings) -> str | None:
         return None
 
-
-def run(
-    command: Sequence[str],
-    given: bytes,
-    timeout_s: float,
-    interrupted: threading.Event,
-    env: dict[str, str] | None = None,
-) -> bytes:
-    """Output goes to files: a daemon that the command starts would hold a pipe open for ever."""
-    with (
-        _running(command),
-        _guarded_group() as group,
-        tempfile.TemporaryFile() as output,
-        tempfile.TemporaryFile() as errors,
-        subprocess.Popen(
-            command,
-            stdin=subprocess.PIPE,
-            stdout=output,
-            stderr=errors,
-            process_group=group,
-            bufsize=0,
-            env=env,
-        ) as process,
-    ):
-        assert process.stdin
-        with contextlib.suppress(BrokenPipeError), process.stdin:
-            process.stdin.write(given)  # Settings are far smaller than a pipe.
-        deadline_s = time.monotonic() + timeout_s
-        while not _ends_within(process, _LOOK_S):
-            if interrupted.is_set():
-                _end(process, group)
-                raise TargetError(f"{command[0]} was interrupted")
-            if time.monotonic() > deadline_s:
-                _end(process, group)
-                raise TargetError(f"{command[0]} took longer than {timeout_s:g} s")
-        if process.returncode:
-            said = os.pread(errors.fileno(), _SHOWN_BYTES, 0).decode(errors="replace").strip()
-            raise TargetError(f"{command[0]} exited with {process.returncode}: {said!r}")
-        return os.pread(output.fileno(), MAX_OUTPUT_BYTES, 0)
+    def _run(
+        self,
+        command: Sequence[str],
+        given: bytes,
+        interrupted: threading.Event,
+        env: dict[str, str] | None = None,
+    ) -> bytes:
+        """Output goes to files: a daemon that the command starts would hold a pipe open for ever."""
+        with (
+            _running(command),
+            _guarded_group() as group,
+            tempfile.TemporaryFile() as output,
+            tempfile.TemporaryFile() as errors,
+            subprocess.Popen(
+                command,
+                stdin=subprocess.PIPE,
+                stdout=output,
+                stderr=errors,
+                process_group=group,
+                bufsize=0,
+                env=env,
+            ) as process,
+        ):
+            assert process.stdin
+            with contextlib.suppress(BrokenPipeError), process.stdin:
+                process.stdin.write(given)  # Settings are far smaller than a pipe.
+            deadline_s = time.monotonic() + self._timeout_s
+            while not _ends_within(process, _LOOK_S):
+                if interrupted.is_set():
+                    _end(process, group)
+                    raise TargetError(f"{command[0]} was interrupted")
+                if time.monotonic() > deadline_s:
+                    _end(process, group)
+                    raise TargetError(f"{command[0]} took longer than {self._timeout_s:g} s")
+            if process.returncode:
+                said = os.pread(errors.fileno(), _SHOWN_BYTES, 0).decode(errors="replace").strip()
+                raise TargetError(f"{command[0]} exited with {process.returncode}: {said!r}")
+            return os.pread(output.fileno(), MAX_OUTPUT_BYTES, 0)
 
 
 @contextlib.contextmanager

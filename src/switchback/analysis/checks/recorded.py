@@ -109,17 +109,7 @@ def check_recorded_everywhere(measure: Measure) -> Check | None:
     if measure.series.metric.implied:
         return None  # It guards wherever it is recorded.
     bearable = bearable_share(measure) if measure.guardrails else LARGE_SHIFT
-    return _in_clusters(measure, bearable) or _in_sources(measure, bearable) or _never_in_time(measure)
-
-
-def _never_in_time(measure: Measure) -> Check | None:
-    """A good outcome that a query has never shown cannot be seen to fall. It may be marked too late."""
-    series = measure.series
-    if not (series.metric.query and series.metric.better == "higher") or series.sums.any():
-        return None
-    finding = f"The query has given {measure.name} a sum of 0 in every window, so no fall in it could show."
-    step = "Check the query, and that each row has its outcome within `--arrives-within`. Then run again."
-    return Check(EVERYWHERE, measure.table.doubt, finding, step)
+    return _in_clusters(measure, bearable) or _in_sources(measure, bearable)
 
 
 def _in_sources(measure: Measure, bearable: float) -> Check | None:

@@ -17,7 +17,6 @@ from switchback.wire.stamp import Arm
 TRAFFIC_ERROR = 0.005
 ABSENT_HARM = 3
 """With no histograms, and if lower is better, an absent request may have been worse by this many means."""
-_COUNTED = " A query must count what treatment does not change, such as searches, and add up the bookings."
 _BUSIEST = (
     " With existing metrics, the busiest stands for the requests. If that counts queries which treatment "
     "saves, give its `per` a series that counts requests."
@@ -59,8 +58,8 @@ def check_traffic(measure: Measure, ahead: Arm) -> Check:
         "Look for retries, unrecorded failures or a load balancer that reacts to the change. Record "
         'every request in both arms; if load shifts between clusters, use coin = "fleet". '
         "A load test must send at a fixed rate, without waiting for replies."
-        + _BUSIEST * any(each.metric.series for each in measure.table.series.values())
-        + _COUNTED * any(each.metric.query for each in measure.table.series.values()),
+        + _BUSIEST
+        * any(each.metric.series for each in measure.table.series.values()),
     )
     if not failure and abs(change.value) > change.half_width(TRAFFIC_ERROR):
         return Check("traffic", "passed", f"{finding}: too few to explain the effect.", bears=True)
@@ -89,7 +88,7 @@ def harmless_shift(measure: Measure, ahead: Arm, change: float) -> float:
 
 def _single_values(measure: Measure) -> Histograms | None:
     """An agent spreads a series' sum over its count, which gives the real values only if they are 0 or 1."""
-    made_up = measure.series.metric.is_from_totals and not measure.events.are_shares
+    made_up = measure.series.metric.series and not measure.events.are_shares
     return None if made_up else measure.series.histograms
 
 

@@ -7,8 +7,6 @@ second: rows that came late, a clear dip in the cluster's requests, or nobody le
 
 A death that a seal reports counts whether or not anything was lost. So does a silence, which may be a death
 that nobody was left to report.
-
-A query answers for its whole cluster, and serves nothing. So its gap loses all of that time, and is no death.
 """
 
 from collections import defaultdict
@@ -16,7 +14,6 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from switchback.analysis.inputs.moments import moments_of
 from switchback.analysis.inputs.table import Flags, Floats, Integers, ratio
@@ -24,7 +21,6 @@ from switchback.ledger.seal import Missing, Seal
 from switchback.schedule.plan import KEPT
 from switchback.spans import union
 from switchback.timing import BATCH_INTERVAL_US, report_window_us
-from switchback.wire.queries import PREFIX
 
 FORMAT_1_INTERVAL_US = 1_000_000
 """Nodes of releases 0.1 and 0.2 reported every second."""
@@ -84,7 +80,7 @@ class Absences(NamedTuple):
 
 def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
     """The fields of `Absences` for one seal, in whose kept window `reported` requests were reported."""
-    plan, seal = seal.plan, _with_queries_as_the_cluster(seal)
+    plan = seal.plan
     silences = _silences(seal)
     at_start = sum(span.from_us <= plan.start_us for span in silences)
     fell_silent = [span for span in silences if span.from_us > plan.start_us]
@@ -147,16 +143,6 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
         moments(each.last_us for each in vanishings),
         seal.central,
     )
-
-
-def _with_queries_as_the_cluster(seal: Seal) -> Seal:
-    """A span that names no stream is the whole cluster's. A query that has left is on no roster."""
-    spans = [span for span in seal.missing if span.node.startswith(PREFIX)]
-    others = {member.stream for member in seal.roster if not member.is_query} if spans else set()
-    if not (spans := [span for span in spans if span.stream not in others]):
-        return seal
-    whole = (Missing("", "", *span, "uncertain") for span in union((s.from_us, s.to_us) for s in spans))
-    return replace(seal, missing=(*(span for span in seal.missing if span not in spans), *whole))
 
 
 def _silences(seal: Seal) -> list[Missing]:

@@ -19,7 +19,7 @@ def without_bystanders(table: Table, panel: Panel, metric: Metric) -> Table:
     """`metric` is the primary one. The table needs no series yet."""
     if (
         (begun := table.begun) is None
-        or metric.is_from_totals
+        or metric.series
         or not (begun.uncounted.any() and begun.requests.any())
     ):
         return table
@@ -65,7 +65,7 @@ def _values(series: Series) -> tuple[Floats, Floats, Floats]:
 
 def are_lookups(series: Series, table: Table) -> bool:
     """Those are a rate of successes, with one value for each bystander."""
-    if table.bystanders is None or series.metric.is_from_totals or series.metric.better != "higher":
+    if table.bystanders is None or series.metric.series or series.metric.better != "higher":
         return False
     is_rate = ((series.sums >= 0) & (series.sums <= series.counts)).all()
     return bool(is_rate and np.array_equal(_values(series)[2], table.bystanders))

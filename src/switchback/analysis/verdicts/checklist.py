@@ -50,7 +50,6 @@ OF_THE_RUN = (
     "hangs",
     "hang_ups",
     "absent_series",
-    "queries",
     "unhealed",
     "shared",
     "untested",

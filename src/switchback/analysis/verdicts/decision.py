@@ -159,10 +159,6 @@ def _metric(
                     f"Run `switchback create --check FILE`. It shows what the selector of {name} reads, or "
                     "why agents do not count that, as when two jobs scrape one process."
                 )
-            elif metric.query:
-                step = (
-                    f"Run `switchback create --check FILE`. It shows what {metric.query} answers for {name}."
-                )
             elif name == ABANDONED and measure.invalid.any():
                 step = "Make the middleware the outermost layer of the ASGI app, so that it sees a hang-up."
             blank = replace(blank, next_steps=(step,))

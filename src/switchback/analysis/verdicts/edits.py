@@ -115,7 +115,7 @@ def _cuts_off(before: Experiment, after: Experiment) -> bool:
 def _made_of(metric: Metric) -> tuple[object, ...]:
     in_buckets = bool(metric.series and metric.quantiles)
     reading = metric.scale, metric.series_unit, metric.gauge, metric.counter
-    return metric.ratio, metric.series, metric.query, metric.per, reading, in_buckets
+    return metric.ratio, metric.series, metric.per, reading, in_buckets
 
 
 def _turned(case: Case, worst: Verdict, reason: str, notes: tuple[str, ...] = ()) -> Finding:

@@ -48,7 +48,6 @@ def check_unseen(measure: Measure, primary: MetricResult, of_file: bool) -> dict
         "absent_series": could_not_see(
             *(f"harm to {name}, whose series was mostly absent and read as 0" for name in absent)
         ),
-        "queries": could_not_see(_queried(table)),
         "unhealed": could_not_see(
             *(f"lasting damage, since {harm} and that never healed" for harm in table.unhealed)
         ),
@@ -63,16 +62,9 @@ def _crashes(table: Table, of_file: bool) -> str:
         return "crashes or hung requests, which a file does not show"
     if has_sources(table):
         return "crashes that existing metrics do not show"
-    if table.series[table.primary].metric.query:
-        return "crashes or hung requests, which a query does not show"
     if table.unwatched is not None and table.unwatched[table.schedule.arms == Arm.TREATMENT].any():
         return "crashes in the blocks where some apps would not have reported a death"
     return ""
-
-
-def _queried(table: Table) -> str:
-    names = " or ".join(name for name, each in table.series.items() if each.metric.query)
-    return names and f"harm to {names} in rows that reached the store late or never"
 
 
 def _quiet(measure: Measure) -> Iterator[str]:

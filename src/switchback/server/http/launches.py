@@ -40,8 +40,7 @@ def routes(catalog: Catalog, findings: Findings, owners: Owners) -> list[web.Rou
             raise InputError(f'Only "{SHIP}" allows a launch, and {record.name} says: {judged.headline}')
         verdict = launching.ShipIt(record, judged.headline, judged.end_block)
         launched = await catalog.launch(verdict, body.stage_us, caller(request).id, body.guard_us)
-        queried = [name for name, metric in launched.experiment.metrics.items() if metric.query]
-        return Launched(Summary.of(launched, now_us()), changed=True, unguarded=queried)
+        return Launched(Summary.of(launched, now_us()), changed=True)
 
     async def hand_over(request: web.Request) -> Launched:
         """Treatment is the default now. End the launch, and restore nothing. Safe to repeat."""

@@ -36,7 +36,6 @@ from switchback.server.ingest import joint_sealing, limits, old_agents
 from switchback.server.ingest.archiver import Archiver
 from switchback.server.ingest.clones import Clones
 from switchback.server.ingest.errands import Errand, ErrandList
-from switchback.server.ingest.open_blocks import open_blocks
 from switchback.server.ingest.refolder import DoubtsOf, Refolder
 from switchback.server.ingest.rollback import RollbackCheck
 from switchback.server.ingest.senders import Sender, Senders
@@ -46,7 +45,6 @@ from switchback.server.ingest.step import Answer, StepBuilder
 from switchback.spans import union
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Grant, Refuse, Send
-from switchback.wire.queries import OpenBlocks
 from switchback.wire.vouch import CacheQuestion
 
 ROUND_STEPS = 10
@@ -170,15 +168,7 @@ class Shard:
                 caller_keys=self._catalog.access.caller_keys(self.cluster)
                 if hello.role in ("app", "cache")
                 else (),
-                open_blocks=self._open_blocks(hello.stream),
             )
-        return None
-
-    def _open_blocks(self, stream_id: str) -> OpenBlocks | None:
-        state = self.ledger.state
-        stream = state.roster.streams[stream_id]
-        if stream.query and stream.query.owns and self.plans_due(state.at_us) == []:
-            return open_blocks(state, stream, self._catalog.records)
         return None
 
     def advice(self) -> str | None:

@@ -41,10 +41,9 @@ def view_of(
             watermark_us=stream.watermark_us,
             silent_us=state.worked_us - stream.heard_worked_us,
             marked=stream.marked,
-            lag_us=stream.lag_us(state.at_us),
         )
         for stream_id, stream in state.roster.streams.items()
-        if stream.ended_us is None and (stream_id in connected or not stream.stands_by)
+        if stream.ended_us is None
     ]
     waiting = [
         WaitingView(plan.experiment, plan.block, plan.end_us, who or [*awaited_back])

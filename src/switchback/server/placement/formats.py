@@ -38,7 +38,6 @@ def formats_needed(experiment: Experiment) -> dict[str, int]:
     needed = {f"metrics.{name}.counter": 5 for name, each in metrics if each.counter}
     needed |= {f"metrics.{name}.gauge": 7 for name, each in metrics if each.gauge and each.ratio}
     needed |= {f"metrics.{name}.margin": 7 for name, each in metrics if each.quantile_margins}
-    needed |= {f"metrics.{name}.query": 7 for name in experiment.queries}
     needed |= {f"metrics.{name}.worth": 7 for name, each in metrics if each.worth}
     needed |= {f"metrics.{name}.role": 7 for name in experiment.reported}
     fields = "description", "owner", "link", "groups", "quiet"

@@ -37,8 +37,6 @@ class WatchHealth(msgspec.Struct, frozen=True):
     known_metrics: list[str] = []
     """Some that its nodes do record, if any is unread."""
     troubles: list[SourceTrouble] = []
-    has_closed: bool = False
-    """Until it has closed a block, a query may not have been asked."""
 
 
 def watch_healths_of(shard: OwnedShard) -> Iterator[WatchHealth]:
@@ -62,14 +60,7 @@ def watch_healths_of(shard: OwnedShard) -> Iterator[WatchHealth]:
             columns = {column for group in groups for column in group.metrics}
             known = sorted(column for column in columns if not column.startswith(MARK))[:MAX_METRICS]
         yield WatchHealth(
-            state.cluster,
-            name,
-            due,
-            unread,
-            applied(state, tallies[-1]),
-            known or [],
-            troubles,
-            closed is not None,
+            state.cluster, name, due, unread, applied(state, tallies[-1]), known or [], troubles
         )
 
 
@@ -118,17 +109,13 @@ def _unread(
         blind = {
             cluster: some
             for cluster, some in by_cluster.items()
-            if all(metric in s.unread for s in some)
-            and (cluster, metric) not in explained
-            and (metric not in experiment.queries or all(s.has_closed for s in some))
+            if all(metric in s.unread for s in some) and (cluster, metric) not in explained
         }
         if not blind or metric in companions:
             continue
         text = f"The metric {metric} of {experiment.name} reads nothing in {listed(blind)}."
         if metric in rules:
             text += f" `switchback create --check FILE` shows what {rules[metric].series} matches."
-        elif metric in experiment.queries:
-            text += f" `switchback create --check FILE` shows what {experiment.queries[metric]} answers."
         else:
             known = {name for some in blind.values() for each in some for name in each.known_metrics}
             if others := known - {metric}:

@@ -117,7 +117,7 @@ def roster_summaries(of_shards: Iterable[RosterSummary]) -> list[RosterSummary]:
                 streams=sum(roster.streams for roster in rosters),
                 away=sum(roster.away for roster in rosters),
                 longest_away=_longest_silent(node for roster in rosters for node in roster.longest_away),
-                slowest=min((roster.slowest for roster in rosters), key=attrgetter("paced_us")),
+                slowest=min((roster.slowest for roster in rosters), key=attrgetter("watermark_us")),
                 liveliest=liveliest(roster.liveliest for roster in rosters if roster.liveliest),
             )
         )

@@ -16,7 +16,6 @@ from switchback.schedule.experiment import MINUTE_US
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.wire.labels import MARK
 from switchback.wire.node_report import Preview
-from switchback.wire.queries import PREFIX
 from switchback.wire.vouch import CacheFinding, CacheQuestion
 
 ANSWER_TIMEOUT_S = 7.0
@@ -88,14 +87,10 @@ def _findings(shard: OwnedShard, question: CacheQuestion) -> list[CacheFinding]:
 
 def _previews(shard: OwnedShard, question: CacheQuestion) -> dict[str, Preview | None]:
     """By the name of each connected agent that reads series. None until it has answered."""
-    queries = {PREFIX + name for name in question.queries.values()}
     return {
         entry.node: report.preview if report.preview and report.preview.question == question.id else None
-        for key, entry in shard.state.roster.streams.items()
-        if (entry.node in queries if entry.query else question.rules)
-        and (report := entry.report)
-        and report.reads_series
-        and key in shard.senders.by_stream
+        for key, entry in (shard.state.roster.streams.items() if question.rules else ())
+        if (report := entry.report) and report.reads_series and key in shard.senders.by_stream
     }
 
 

@@ -108,7 +108,7 @@ def fleet_view(
         now_us=status.now_us or 0,
         servers=status.servers,
         attention=status.attention,
-        rosters=sorted(rosters, key=lambda roster: roster.slowest.paced_us),
+        rosters=sorted(rosters, key=lambda roster: roster.slowest.watermark_us),
         empty=sorted((wanted & served_clusters(reports)) - {roster.cluster for roster in rosters}),
         away=sorted(away, key=lambda each: -each[1].silent_us),
         overdue=sorted((block for block in status.waiting if block.overdue), key=attrgetter("end_us")),

@@ -31,7 +31,6 @@ def with_overdue(records: Histories, waiting: Sequence[WaitingBlock], now_us: in
         if record.halted_us is not None and block.end_us > record.halted_us:
             return False  # No result rests on it.
         late_us = now_us - block.end_us - timing.seal_delay_us(record.experiment.block_us)
-        late_us -= min((node.lag_us for node in block.waiting_for), default=0)
         return late_us > (timing.SEAL_COMMIT_US if block.waiting_for else BEHIND_US)
 
     def later(block: WaitingBlock) -> int:
@@ -51,7 +50,7 @@ def of_silence(
     stuck_clusters = {block.cluster for block in stuck}
     running = [(record, _clusters_now(record, now_us)) for record in _in_state(records, now_us, "running")]
     later: list[Concern] = []
-    for roster in sorted(rosters, key=lambda roster: roster.slowest.paced_us):
+    for roster in sorted(rosters, key=lambda roster: roster.slowest.watermark_us):
         covering = [record for record, clusters in running if roster.cluster in clusters]
         if covering and (dead := _of_dead_cluster(roster, covering)):
             yield dead
@@ -79,7 +78,7 @@ def _of_slowest(
     roster: RosterSummary, covering: Sequence[ExperimentRecord], now_us: int
 ) -> Iterator[Concern]:
     node, look = roster.slowest, f"switchback nodes {roster.cluster}"
-    if node.marked or (behind_us := now_us - node.paced_us) <= BEHIND_US:
+    if node.marked or (behind_us := now_us - node.watermark_us) <= BEHIND_US:
         return
     if node.silent_us > _missing_after_us(covering):
         text = (

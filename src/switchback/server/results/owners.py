@@ -118,7 +118,6 @@ class LocalShards:
             request.rules,
             request.candidates,
             may_evict=request.may_evict,
-            queries=request.queries,
         )
         return await check_shard(self._shard(name), question)
 
@@ -411,7 +410,7 @@ def awaited(view: ShardView, streams: list[str]) -> list[Node]:
 def _roster_summary(view: ShardView) -> RosterSummary:
     nodes = view.streams
     away = sorted((node for node in nodes if not node.connected), key=lambda node: -node.silent_us)
-    slowest, longest_away = min(nodes, key=attrgetter("paced_us")), away[:NAMED_STREAMS]
+    slowest, longest_away = min(nodes, key=attrgetter("watermark_us")), away[:NAMED_STREAMS]
     return RosterSummary(view.cluster, len(view.streams), len(away), longest_away, slowest, liveliest(nodes))
 
 

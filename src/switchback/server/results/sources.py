@@ -45,7 +45,7 @@ def troubles_of(state: State) -> list[SourceTrouble]:
         for key, each in state.roster.streams.items()
         if each.ended_us is None and (each.source or key in owners)
     ]
-    sources = {each.node for key, each in live if key in owners and not each.query}
+    sources = {each.node for key, each in live if key in owners}
     by_problem: dict[SourceProblem, list[str]] = defaultdict(list)
     blind: dict[str, set[str]] = defaultdict(set)
     for _, stream in live:
@@ -92,7 +92,7 @@ def _advise_retiring(text: str, cluster: str, agent: str) -> SourceProblem:
 
 
 def of_sources(experiment: Experiment, troubles: Iterable[SourceTrouble]) -> Iterator[Concern]:
-    metrics = {rule.metric for rule in experiment.series_rules} | experiment.queries.keys()
+    metrics = {rule.metric for rule in experiment.series_rules}
     by_problem: dict[SourceProblem, list[SourceTrouble]] = defaultdict(list)
     for each in troubles:
         if metrics and each.problem.metric in ("", *metrics):

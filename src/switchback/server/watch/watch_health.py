@@ -248,7 +248,7 @@ class WatchHealth:
 
 def _watermarks_us(roster: Roster) -> tuple[int, int]:
     latest_us = [0, 0]
-    for each in (each for each in roster.streams.values() if not each.query):
+    for each in roster.streams.values():
         if each.watermark_us > latest_us[each.role == "source"] and each.latest_us and each.ended_us is None:
             latest_us[each.role == "source"] = each.watermark_us
     return latest_us[0], latest_us[1]

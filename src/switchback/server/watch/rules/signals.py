@@ -88,10 +88,10 @@ def signals_of(experiment: Experiment) -> list[Signal]:
     """A limit adds to the default rule. Neither can see `None` or infinite values, so those are counted.
 
     A gauge has a row for each source, so its count is not traffic, and the mean of its rows is not its sum.
-    Nobody promised to record an implied metric, so it is not missed. A query's rows come too late to judge.
+    Nobody promised to record an implied metric, so it is not missed.
     """
-    signals, prompt = [], {name: metric for name, metric in experiment.metrics.items() if not metric.query}
-    for name, metric in prompt.items():
+    signals = []
+    for name, metric in experiment.metrics.items():
         parts, worse = metric.ratio or (name, ""), 1 if metric.better == "lower" else -1
         if metric.halt_above is not None:
             signals.append(Signal(Trip(metric=name, rule="halt_above"), 1, *parts, metric.halt_above))
@@ -102,7 +102,7 @@ def signals_of(experiment: Experiment) -> list[Signal]:
             signals.append(default._replace(margin_share=(metric.margin_percent or 0) / 100))
     signals = [each._replace(is_spread=bool(experiment.metrics[each.trip.metric].per)) for each in signals]
     watched = dict.fromkeys(part for signal in signals for part in (signal.top, signal.bottom) if part)
-    promised = {name: metric for name, metric in prompt.items() if not metric.implied}
+    promised = {name: metric for name, metric in experiment.metrics.items() if not metric.implied}
     recorded = (each for each in signals if (its := promised.get(each.trip.metric)) and not its.series)
     needed = dict.fromkeys(signal.bottom or signal.top for signal in recorded)
     counting = [name for name, metric in promised.items() if not metric.gauge]
