@@ -5,7 +5,7 @@ C_SOURCES := $(wildcard src/switchback/*/*.c)
 # Workers for the tests on the wall clock: one for each core, up to this many. Each starts servers of its own,
 # and those beyond the sixteenth wait while the machine is busy: see tests/room.py.
 MAX_WORKERS ?= 30
-TOOLS := etcd valkey seaweedfs promtool prometheus alertmanager sign-in-provider targets victoria-metrics kubernetes browsers node-example newest-python free-threaded-python
+TOOLS := etcd valkey seaweedfs promtool prometheus alertmanager sign-in-provider victoria-metrics kubernetes browsers node-example newest-python free-threaded-python
 
 .PHONY: demo test go go-check go-example java newest-java tomcat java-check java-example pytest compiled-tests lint sanitize install $(TOOLS) nats valkey-example prometheus-example kubernetes-example lock clean
 
@@ -97,14 +97,6 @@ alertmanager: install .tools/prometheus-alertmanager
 	ln -sf ../../.tools/prometheus-alertmanager $(BIN)/
 
 .tools/prometheus .tools/prometheus-redis-exporter .tools/prometheus-alertmanager:
-	scripts/get-tool.sh .tools $(@F)
-
-# The programs of docs/recipes.md.
-TARGETS := $(addprefix .tools/,pgbouncer postgres haproxy nginx memcached)
-targets: install $(TARGETS)
-	ln -sf $(addprefix ../../,$(TARGETS)) "$$(dirname "$$(realpath .tools/postgres)")/psql" $(BIN)/
-
-$(TARGETS):
 	scripts/get-tool.sh .tools $(@F)
 
 victoria-metrics: install .tools/victoria-metrics

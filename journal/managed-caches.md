@@ -1,5 +1,7 @@
 # Drive a managed cache by a command, and read it by INFO
 
+*This feature was taken out before it was released. [The choice of a base](choice-of-base.md) says why, and how to bring it back.*
+
 **The problem.** Hosts forbid `CONFIG`. The agent then told the user to give `--apply` and `--read`, and refused those beside `--valkey`.
 So the manual's first example lost both its driver and its metric.
 

@@ -1,5 +1,7 @@
 # One agent for a target that clusters share
 
+*This feature was taken out before it was released. [The choice of a base](choice-of-base.md) says why, and how to bring it back.*
+
 **The problem.** A pool of three clusters took a new user three tries. One agent in one cluster left the others with nothing that applied the
 setting. Three agents under the default coin undid each other. Three under the fleet's coin worked, and no page said so.
 

@@ -29,17 +29,6 @@ prometheus-redis-exporter)
     programs="$name redis_exporter" debian_program=$name debian=$name conda="" wanted=redis_exporter ;;
 prometheus-alertmanager)
     programs="$name alertmanager" debian_program=$name debian=$name conda="" wanted="Alertmanager 0.25 or later" ;;
-pgbouncer)
-    programs=$name debian_program=$name debian="$name libevent-2.1-7 libc-ares2" conda="" wanted=PgBouncer ;;
-haproxy)
-    programs=$name debian_program=$name conda="" wanted="HAProxy 2.4 or later" ask_version=-v
-    debian="$name liblua5.3-0 libopentracing-c-wrapper0 libopentracing1" ;;
-nginx)
-    programs=$name debian_program=$name debian=$name conda="" wanted=nginx ask_version=-v ;;
-memcached)
-    programs=$name debian_program=$name debian="$name libevent-2.1-7 libsasl2-2" conda="" wanted="memcached 1.5 or later" ;;
-postgres)
-    programs=$name debian="" conda=postgresql wanted="PostgreSQL's server, with initdb and psql beside it" ;;
 helm)
     programs=helm debian="" conda=kubernetes-helm wanted="Helm 3 or later" ask_version=version ;;
 kube-apiserver)

@@ -2,7 +2,6 @@
 
 import hashlib
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -12,7 +11,6 @@ from switchback.errors import InputError
 from switchback.schedule.assignment import arms
 from switchback.schedule.files import parse_experiment
 from switchback.server.placement.formats import formats_needed
-from switchback.server.results.shared_targets import flipping_together
 from tests.schedule.world import T0, S, experiment
 
 GROUPS = {"asia": ("e",), "eu": ("a", "b"), "us": ("c", "d")}
@@ -118,14 +116,3 @@ async def test_an_edit_may_add_a_cluster_and_moves_one_only_by_starting_again(wo
         await catalog.edit(replace(GROUPED, groups=GROUPS | {"us": ("c",), "asia": ("d", "e")}))
     await catalog.edit(replace(GROUPED, groups={"eu": ("a", "b"), "rest": ("c", "d", "e")}))
     assert catalog.records[GROUPED.name].experiment.ramp_block >= 10
-
-
-def test_a_shared_target_must_lie_in_one_group():
-    sharing = SimpleNamespace(settings=["policy"], pattern="web-*")
-    target = SimpleNamespace(name="pool", cluster="web-1", sharing=sharing)
-    reports = [SimpleNamespace(traffic=[], shared_targets=[target])]
-    fleet = replace(GROUPED, weights={"web-1": 1.0, "web-2": 1.0, "api": 1.0})
-    inside = replace(fleet, groups={"api": ("api",), "web": ("web-1", "web-2")})
-    assert flipping_together(inside, False, reports) == inside
-    with pytest.raises(InputError, match="Put them in one group"):
-        flipping_together(replace(fleet, groups={"x": ("api", "web-1"), "y": ("web-2",)}), False, reports)

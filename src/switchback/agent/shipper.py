@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 from blake3 import blake3
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from switchback.agent.apps.clients import Clients
 from switchback.agent.apps.measurements import Sorted, to_rows
 from switchback.agent.apps.receipts import Call, Receipt, Receipts
 from switchback.agent.stream import AgentStream, CallRows
-from switchback.agent.targets.observer import Observations
+from switchback.agent.targets.observer import Observations, Observer
 from switchback.clock import SECOND_US
 from switchback.durable import sync
 from switchback.errors import UnavailableError
@@ -29,12 +29,6 @@ _LOOK_US = 100_000, SECOND_US
 log = logging.getLogger(__name__)
 
 
-class Observing(Protocol):
-    @property
-    def settled_us(self) -> int: ...
-    def take(self) -> Observations: ...
-
-
 class _Call(NamedTuple):
     id: str
     digest: bytes
@@ -44,7 +38,7 @@ class _Call(NamedTuple):
 
 class Shipper:
     def __init__(
-        self, stream: AgentStream, spool_path: Path, observer: Observing | None, receipts: Receipts | None
+        self, stream: AgentStream, spool_path: Path, observer: Observer | None, receipts: Receipts | None
     ) -> None:
         self.clients = Clients()
         self._stream = stream

@@ -27,8 +27,6 @@ from switchback.agent.series.receiver import LINE_KEPT_S, Receiver, refusal
 from switchback.agent.series.scraper import Scraper
 from switchback.agent.series.source import MAX_SOURCES
 from switchback.agent.series.sources import Sources
-from switchback.agent.shared.names import is_pattern
-from switchback.agent.shared.service import SharedAgent
 from switchback.agent.shipper import Shipper
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import CLOSE_TIMEOUT_S, AgentStream, link_config_of, open_stream
@@ -104,10 +102,7 @@ async def _run_named(
                 named = TargetName(options.config, options.cluster, options.name)
                 orders = Orders(os.getpid(), str(state_dir.path), target, options.silence_s, named)
                 watch = watchdog.watch(orders, Duty(state_dir.owed()))
-            if watch and is_pattern(options.cluster):
-                await _serve_shared(options, state_dir, watch, membership)
-            else:
-                known = await _serve(options, state_dir, watchdog, watch, membership, spools, known)
+            known = await _serve(options, state_dir, watchdog, watch, membership, spools, known)
             if watch and membership.left:
                 watchdog.forget(watch)
                 if not watch.duty.pending:
@@ -213,20 +208,9 @@ async def _serve(
                 log.warning("No server answered. The next agent with this name will send the rest.")
     if receipts:
         receipts.close()
-    _raise_fault(fault)
-    return driver.topology if isinstance(driver, Follower) else None
-
-
-async def _serve_shared(options: Options, state_dir: StateDir, watch: Watch, membership: Membership) -> None:
-    log.info("Agent %s of %s keeps its state in %s.", options.name, options.cluster, state_dir.path)
-    stopped = asyncio.create_task(_until_stopped(membership.stop, state_dir))
-    await SharedAgent(options, state_dir, watch, membership).run_until(stopped)
-    _raise_fault(stopped.result())
-
-
-def _raise_fault(fault: OSError | None) -> None:
     if fault:
         raise UnavailableError(f"The agent has stopped, because it cannot open files: {fault.strerror}.")
+    return driver.topology if isinstance(driver, Follower) else None
 
 
 async def _listen(

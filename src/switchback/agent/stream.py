@@ -23,7 +23,7 @@ from switchback.node.spool.records import Origin, SpooledBatch
 from switchback.node.spool.spool import Spool
 from switchback.spans import Span
 from switchback.timing import RECORD_WINDOW_US
-from switchback.wire.batch import Death, Rows
+from switchback.wire.batch import Rows
 from switchback.wire.messages import Grant, Role
 from switchback.wire.node_report import NodeReport
 from switchback.wire.vouch import CacheQuestion, CacheReport, CacheState, CallId
@@ -46,7 +46,6 @@ class CallRows(NamedTuple):
 class AgentStream(GrantHolder):
     def __init__(self, link_config: LinkConfig, spool: Spool) -> None:
         super().__init__(link_config, spool)
-        self.name = spool.origin.node
         self.news = asyncio.Event()
         """Set when a grant or the first fix arrives, and when a new pending restore is committed."""
         self.cut_wanted = asyncio.Event()
@@ -64,20 +63,6 @@ class AgentStream(GrantHolder):
     @property
     def has_room(self) -> bool:
         return self.spool.backlog.room_bytes >= ROOM_NEEDED_BYTES
-
-    @property
-    def grant(self) -> Grant | None:
-        """The latest, as it was sent."""
-        return self.link.grant
-
-    def renew(self) -> None:
-        self.link.renew()
-
-    def want_cut(self) -> None:
-        self.cut_wanted.set()
-
-    def note_deaths(self, *deaths: Death) -> None:
-        self.spool.note_deaths(*deaths)
 
     def is_stored_before(self, seq: int) -> bool:
         return self._committed_seq >= seq

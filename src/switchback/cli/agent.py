@@ -20,10 +20,8 @@ from switchback.agent.central.options import CentralOptions
 from switchback.agent.options import Options, Scraping
 from switchback.agent.series.discovery import Discovery, is_url, scrape_url
 from switchback.agent.series.source import MAX_SOURCES
-from switchback.agent.shared.names import is_pattern
 from switchback.agent.targets.notice import TargetName, send_notice
-from switchback.agent.targets.specs import CommandSpec, KubernetesSpec, ManagedValkeySpec, Spec, ValkeySpec
-from switchback.agent.targets.valkey.managed import IN_INFO
+from switchback.agent.targets.specs import CommandSpec, KubernetesSpec, Spec, ValkeySpec
 from switchback.agent.targets.valkey.server import DEFAULT_PARAMETERS
 from switchback.agent.targets.valkey.topology import Deployment
 from switchback.cli.output import say
@@ -57,19 +55,9 @@ _CENTRAL_OPTIONS = {
 
 
 @click.command()
-@click.option(
-    "--cluster",
-    help="That of the service or the app, or a pattern such as 'web-*' for a target that several share. "
-    "--prometheus reads all, unless it is given.",
-)
+@click.option("--cluster", help="That of the service or the app. --prometheus reads all, unless it is given.")
 @click.option("--name", help="Names what it drives. Keep it the same across restarts. [default: HOST:PORT]")
-@click.option(
-    "--valkey",
-    "--redis",
-    "url",
-    metavar="URL",
-    help="The server, as valkey://HOST:PORT. With --apply, it is only read.",
-)
+@click.option("--valkey", "--redis", "url", metavar="URL", help="The server, as valkey://HOST:PORT.")
 @click.option("--valkey-cluster", "seed", metavar="URL", help="Any server of a cluster. All are then driven.")
 @click.option("--sentinel", metavar="URL", help="A Sentinel. Its primary and replicas are then driven.")
 @click.option("--primary", metavar="NAME", help="The primary's name, if the Sentinel watches several.")
@@ -191,12 +179,7 @@ def agent(
         raise InputError("--by, --replica-label and --samples-within need --prometheus.")
     if cluster is None:
         raise click.UsageError("Missing option '--cluster'.")
-    check_cluster_name(cluster.replace("*", "x"))
-    if is_pattern(cluster) and any((hits, seed, sentinel, scrape, discover, otlp, listen, monitor)):
-        raise InputError(
-            "With a pattern, an agent drives one target that those clusters share, and does nothing else. "
-            "Give --valkey, --kubernetes or --apply, and measure with another agent in each cluster."
-        )
+    check_cluster_name(cluster)
     for option, text in (("--name", name), ("--hits", hits), *(("--setting", each) for each in settings)):
         if text is not None:
             check_label(option, text)
@@ -206,10 +189,8 @@ def agent(
         raise InputError("--primary is a name among Sentinels, so it needs --sentinel.")
     url = url or seed or sentinel
     timeout_s = _duration_us("--timeout", timeout, 100_000) / SECOND_US
-    if sum(map(bool, (url or apply or read, kubernetes))) > 1:
+    if sum(map(bool, (url, kubernetes, apply or read))) > 1:
         raise InputError("An agent drives one thing. Give --valkey, or --kubernetes, or --apply and --read.")
-    if (seed or sentinel) and (apply or read):
-        raise InputError("With --apply, an agent measures one server. Give its address as --valkey.")
     if not kubernetes and (namespace or used_by or kubeconfig or context):
         raise InputError("--namespace, --used-by, --kubeconfig and --context need --kubernetes.")
     target: Spec | Deployment | None
@@ -247,7 +228,7 @@ def agent(
         asyncio.run(send_notice(TargetName(config, cluster, name), CacheState(0, "down"), retire=True))
         return say(f"From now on, {cluster} needs no agent to vouch for {name}.")
     poll_us = _duration_us(
-        "--poll", poll or ("500ms" if seed or sentinel else "100ms" if url and not apply else "1s"), 10_000
+        "--poll", poll or ("500ms" if seed or sentinel else "100ms" if url else "1s"), 10_000
     )
     start_logging("agent")
     add_fields(cluster=cluster, agent=name)
@@ -321,8 +302,6 @@ def _target(
 ) -> Spec | None:
     if converges and not apply:
         raise InputError("--converges-within is for a slow setting, so it needs --apply or --kubernetes.")
-    if url and (apply or read):
-        return _managed(url, apply, read, settings or ("policy",), timeout_s, converges)
     if url:
         parameters = {each.partition("=")[0]: each.rpartition("=")[2].lower() for each in settings}
         for name, parameter in parameters.items():
@@ -347,33 +326,6 @@ def _target(
     if apply or read or settings:
         raise InputError("Commands need all of --apply, --read and --setting: only what is read back counts.")
     return None
-
-
-def _managed(
-    url: str,
-    apply: str | None,
-    read: str | None,
-    settings: tuple[str, ...],
-    timeout_s: float,
-    converges: str | None,
-) -> ManagedValkeySpec:
-    if not apply:
-        raise InputError("--read goes with --apply. With neither, the agent drives --valkey by CONFIG SET.")
-    if not read and (unseen := [each for each in settings if each not in IN_INFO]):
-        raise InputError(f"INFO does not show {unseen[0]}, so give --read: only what is read back counts.")
-    converges_us = _converges_us(converges or "1m")
-    target = ManagedValkeySpec(
-        _words("--apply", apply),
-        _words("--read", read) if read else [],
-        list(settings),
-        url,
-        os.environ.get(PASSWORD_VARIABLE),
-        timeout_s=timeout_s,
-        converges_us=converges_us,
-        slow=bool(converges and converges_us),
-    )
-    target.open()
-    return target
 
 
 def _converges_us(text: str) -> int:
@@ -430,7 +382,7 @@ def _default_name(target: Spec | Deployment | None, address: tuple[str, int] | N
         return f"{target.namespace}/{target.ref}"[-128:]
     if isinstance(target, Deployment):
         return f"servers of {target.seed.open().place}"[-128:]
-    if isinstance(target, ValkeySpec | ManagedValkeySpec):
+    if isinstance(target, ValkeySpec):
         place = target.open().place
         host, _, port = place.rpartition(":")
         if host and not re.fullmatch(r"localhost|127\..*|::1|None", host):

@@ -1,7 +1,6 @@
 """`create --check`: what each metric reads now, and who would apply each setting."""
 
-import fnmatch
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,7 +11,6 @@ from switchback.cli.client import Client
 from switchback.errors import NotFoundError
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
-from switchback.schedule.groups import in_one_group
 from switchback.schedule.implied import with_implied
 from switchback.schedule.rules import suggestion
 from switchback.wording.format import count, listed, number
@@ -47,9 +45,7 @@ def ask_clusters(client: Client, clusters: Collection[str], request: CheckReques
         return dict(zip(clusters, pool.map(ask, clusters), strict=True))
 
 
-def check_fleet(
-    experiment: Experiment, client: Client, *, needs_caches: bool, names_coin: bool = True
-) -> Findings:
+def check_fleet(experiment: Experiment, client: Client, *, needs_caches: bool) -> Findings:
     request = CheckRequest(
         experiment.control,
         experiment.treatment,
@@ -72,8 +68,6 @@ def check_fleet(
         found.unchecked.append(f"No node is connected in {listed(empty)}.")
     if live:
         _check_settings(experiment, live, found)
-        _check_shared(experiment, live, found, names_coin, client)
-        _check_doubled(experiment, live, found)
         _check_washout(experiment, live, found)
         _check_metrics(experiment, live, found)
         found.metrics += _implied(experiment, live)
@@ -90,11 +84,16 @@ def _check_settings(experiment: Experiment, checks: Checks, found: Findings) -> 
             clusters = Counter(name for some in driving.values() for name in {each.cache for each in some})
             places = (name + f" (in {each:,} clusters)" * (each > 1) for name, each in clusters.items())
             who.append(f"Agents drive it on {listed(places)}.")
+            if (repeated := [n for n, each in clusters.items() if each > 1]) and experiment.coin != "fleet":
+                found.warnings.append(
+                    f"Several clusters have a target named {listed(repeated)}. If it is one thing that they "
+                    f'share, their agents will undo each other\'s {setting}. Then set `coin = "fleet"`.'
+                )
             if not any(cache.problem for cache in caches):
                 tried = all(cache.tried_treatment for cache in caches)
                 others = "every candidate" if experiment.candidates else "treatment"
                 who.append(f"Each is on control{f', and can take {others}' * tried}.")
-            if untried := {cache.cache for cache in caches if not (cache.tried_treatment or cache.problem)}:
+            if untried := [cache.cache for cache in caches if not (cache.tried_treatment or cache.problem)]:
                 found.unchecked.append(
                     f"Whether {listed(untried)} would take the treatment's {setting}, since only applying it "
                     "would show that."
@@ -115,46 +114,6 @@ def _check_settings(experiment: Experiment, checks: Checks, found: Findings) -> 
                 f"connected.{hint}"
             )
         found.settings.append(Finding(setting, " ".join(who) or "Its agents gave no answer."))
-
-
-def _check_shared(
-    experiment: Experiment, checks: Checks, found: Findings, names_coin: bool, client: Client
-) -> None:
-    """What `create` will say of the targets that one agent drives for several clusters."""
-    targets = (each for check in checks.values() for each in check.caches if each.settings and each.shared_by)
-    for name, pattern in sorted({(each.cache, each.shared_by) for each in targets}):
-        text = f"The clusters {pattern} share {name}, so they flip together."
-        found.settings.append(Finding(name, text))
-        if experiment.groups:
-            if not in_one_group(experiment.groups, fnmatch.filter(experiment.weights, pattern)):
-                found.problems.append(f"{text} Put them in one group.")
-        elif names_coin and experiment.coin != "fleet":
-            found.problems.append(f'{text} Write coin = "fleet", or leave it out.')
-        matching = client.get("/v1/cluster-names", type=list[str], pattern=pattern)
-        others = ask_clusters(client, set(matching) - experiment.weights.keys(), CheckRequest({}, {}))
-        if left_out := [cluster for cluster, check in others.items() if check.apps or check.recorded]:
-            found.problems.append(f"{text} Add {listed(left_out)} to `clusters`.")
-
-
-def _check_doubled(experiment: Experiment, checks: Checks, found: Findings) -> None:
-    """Two agents of one target undo each other, unless their clusters flip together."""
-    agents = defaultdict[str, dict[str, str]](dict)
-    for cluster, check in checks.items() if experiment.coin != "fleet" else ():
-        for each in (each for each in check.caches if each.settings and not each.shared_by):
-            for sign in filter(None, (each.identity, f"name:{each.cache}")):
-                agents[sign][cluster] = f"{each.cache} of {cluster}"
-    repeated = {sign: listed(its.values()) for sign, its in agents.items() if len(its) > 1}
-    remedy = "Run one agent for them all, with a pattern such as 'web-*' as its --cluster."
-    sure = [names for sign, names in repeated.items() if sign.startswith("server:")]
-    found.problems += [
-        f"{names} are one server, whose agents would undo each other. {remedy}" for names in sure
-    ]
-    found.warnings += [
-        f"{names} have one name or one command. If they are one thing, its agents will undo each "
-        f"other. {remedy}"
-        for names in dict.fromkeys(repeated.values())
-        if names not in sure
-    ]
 
 
 def _check_washout(experiment: Experiment, checks: Checks, found: Findings) -> None:

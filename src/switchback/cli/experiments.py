@@ -68,9 +68,7 @@ def create(file: BinaryIO, check: bool, caches: bool, offline: bool, force: bool
         raise InputError("--caches asks the agents, so it cannot go with --offline.")
     if check:
         experiment = _checked(experiment, file)
-        return _show_check(
-            experiment, read.starts_now, _findings(experiment, caches, offline, read.names_coin), as_json
-        )
+        return _show_check(experiment, read.starts_now, _findings(experiment, caches, offline), as_json)
     _show_change(_submit("/v1/experiments", read, file, force), read, as_json)
 
 
@@ -96,9 +94,7 @@ def apply(file: BinaryIO, no_check: bool, force: bool, as_json: bool) -> None:
     """
     read = _read(file)
     if not no_check and not _exists(read):
-        found = check_fleet(
-            _checked(read.experiment, file), Client(), needs_caches=False, names_coin=read.names_coin
-        )
+        found = check_fleet(_checked(read.experiment, file), Client(), needs_caches=False)
         # A racing `apply` may have started it meanwhile, and its agents are then off control.
         if found.problems and not _exists(read):
             raise SwitchbackError(itemized(f"{read.experiment.name} cannot run yet.", found.problems))
@@ -147,9 +143,8 @@ def _show_change(change: Change, read: ExperimentFile, as_json: bool) -> None:
     elif not change.changed:
         say(f"Nothing changed: version {change.version} of {change.name} already says this, from {when}.")
     elif change.version == 1:
-        coin = change.coin or read.experiment.coin
         stored = msgspec.structs.replace(
-            read.experiment, start_us=change.effective_us, coin=coin, quiet_blocks=change.quiet_blocks
+            read.experiment, start_us=change.effective_us, quiet_blocks=change.quiet_blocks
         )
         say(f"Created {change.name}: {_describe(opened(stored.newly_laid_out()))}")
         if change.disk:
@@ -280,14 +275,14 @@ def _read(file: BinaryIO) -> ExperimentFile:
     return read
 
 
-def _findings(experiment: Experiment, needs_caches: bool, offline: bool, names_coin: bool) -> Findings:
+def _findings(experiment: Experiment, needs_caches: bool, offline: bool) -> Findings:
     """A file can be checked where no server can be asked, and the answer then says so."""
     if needs_caches:
-        return check_fleet(experiment, Client(), needs_caches=True, names_coin=names_coin)
+        return check_fleet(experiment, Client(), needs_caches=True)
     why = "of --offline" if offline else f"{CONFIG_VARIABLE} is not set"
     if os.environ.get(CONFIG_VARIABLE) and not offline:
         try:
-            return check_fleet(experiment, Client(patience_s=2), needs_caches=False, names_coin=names_coin)
+            return check_fleet(experiment, Client(patience_s=2), needs_caches=False)
         except SwitchbackError as error:
             why = "the servers could not be asked: " + str(error).partition("\n")[0].rstrip(".")
     return Findings(unchecked=[f"What its metrics read, and who would apply its settings, because {why}."])
@@ -318,8 +313,6 @@ def _show_check(experiment: Experiment, starts_now: bool, found: Findings, as_js
 def _submit(path: str, read: ExperimentFile, file: BinaryIO, force: bool) -> Change:
     client = Client()
     fields = _fields(read.experiment, read.starts_now)
-    if not read.names_coin:
-        del fields["coin"]
     body = {"experiment": fields, "request": secrets.token_hex(16), "webhook": read.webhook}
     try:
         return client.post(path, body | ({"force": True} if force else {}), type=Change)

@@ -19,9 +19,9 @@ _FIRST_READ_IN: dict[type[Struct], dict[str, Format]] = {
     Death: {"is_inherited": 7},
     Dropped: {"node": 7},
     Group: {"long_requests": 4},
-    CacheAnswer: {"converges_us": 7, "warning": 7, "identity": 7},
+    CacheAnswer: {"converges_us": 7, "warning": 7},
     CacheReport: {"serving": 7},
-    CacheState: {"returned_as": 6, "overwritten": 7, "rollback_us": 7, "sharing": 7},
+    CacheState: {"returned_as": 6, "overwritten": 7, "rollback_us": 7},
     SourceReport: {"vanished": 7},
     SourceState: {"lacks": 6, "central": 7, "names": 7},
 }

@@ -14,7 +14,6 @@ import msgspec
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.schedule import candidates, quiet
-from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.experiment import MIN_PAIRS, MINUTE_US, Experiment
 from switchback.schedule.forecast import DiskForecast
@@ -68,8 +67,6 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     end_us: int
     webhook_changed: bool = False
     disk: DiskForecast | None = None
-    coin: Coin | None = None
-    """After a create. For a shared target the servers choose it."""
     quiet_blocks: Spans = ()
 
     @classmethod

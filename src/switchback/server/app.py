@@ -26,7 +26,6 @@ from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.http import (
     about,
     backup,
-    cluster_names,
     credentials,
     experiments,
     history,
@@ -127,9 +126,6 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
                 core.catalog, core.halts, halt_disk, forecaster, pass_on_halt, core.time.catch_up
             ),
             *pauses.routes(core.catalog, core.halts, halt_disk, pass_on_halt),
-            *cluster_names.routes(
-                lambda: [*core.catalog.clusters(), *membership.assignment.clusters], owners
-            ),
             *launches.routes(core.catalog, reader, owners),
             *credentials.routes(core.catalog),
             *retention.routes(core.catalog, keeper),

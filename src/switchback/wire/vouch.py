@@ -62,8 +62,6 @@ class CacheAnswer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How long a flip may take, which the washout must cover. 0 if it is not known to take time."""
     warning: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)] = ""
     """What an arm that is allowed would cost the cache."""
-    identity: Annotated[str, Meta(max_length=MAX_DETAIL_CHARACTERS)] = ""
-    """As in the agent's `Reading`."""
 
 
 class CacheFinding(msgspec.Struct, frozen=True):
@@ -75,17 +73,6 @@ class CacheFinding(msgspec.Struct, frozen=True):
     tried_treatment: bool = False
     converges_us: int = 0
     warning: str = ""
-    identity: str = ""
-    """The same for two agents of one target. That is sure only if it begins with `server:`."""
-    shared_by: str = ""
-    """The pattern of the clusters for which its agent drives it, if it is shared."""
-
-
-class Sharing(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One agent drives the target for every cluster that matches."""
-
-    pattern: Label
-    settings: Names
 
 
 class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -119,7 +106,6 @@ class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rollback_us: tuple[Instant, Instant] | None = None
     """An `undone_us` after the first of these, and up to the second, shows that `rolled_back` was no
     person's doing. The second is when that was seen."""
-    sharing: Sharing | None = None
 
 
 class Duty(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -4,10 +4,9 @@ from contextlib import suppress
 
 import redis
 
-from switchback.agent.targets.specs import ManagedValkeySpec, ValkeySpec
+from switchback.agent.targets.specs import ValkeySpec
 from switchback.agent.targets.valkey.topology import Deployment
 from tests.agent.deployments import Sentinel, ask, cluster_server, join, pair
-from tests.agent.managed import driven_by_host, managed_cache
 from tests.agent.rig import LFU, LRU, POLICIES, Agent
 from tests.contracts.targets.fleet import CLUSTER, CONTROL, TREATMENT, Fleet
 from tests.waiting import until
@@ -67,30 +66,3 @@ class Sentinels(Valkey):
         sentinel = Sentinel(rig, self._primary)
         until(lambda: any(each["runid"] for each in sentinel.replicas()))
         self._agent = Agent(rig, "--cluster", CLUSTER, "--sentinel", sentinel.url, "--primary", "m")
-
-
-class Managed(Valkey):
-    """Only its host may use CONFIG. The host takes a request at once, and applies it a moment later."""
-
-    kind = ManagedValkeySpec
-
-    def __init__(self, rig):
-        self._stuck = rig.folder / "stuck"
-        self._primary = managed_cache(rig)
-        # Without its word, a stop in the middle of a change would have to wait out --converges-within.
-        told = "--read", """sed 's/}/, "converging": false}/' asked.json"""
-        self._agent = Agent(rig, "--cluster", CLUSTER, *driven_by_host(rig, self._primary), *told)
-
-    def deploy(self):
-        """The next agent waits for the lock. The last one would linger for its timeout, of several blocks."""
-        self._agent.process.terminate()
-        self._agent.start()
-
-    def scale_in(self):
-        """A host hides its replicas."""
-
-    def detach(self):
-        self._stuck.touch()
-
-    def attach(self):
-        self._stuck.unlink()

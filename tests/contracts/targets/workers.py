@@ -67,7 +67,7 @@ class Workers(Fleet):
 
 class Commands(Workers):
     kind = CommandSpec
-    options, cluster = (), CLUSTER
+    options = ()
 
     def __init__(self, rig):
         page = (ROOT / "docs/agent.md").read_text()
@@ -77,17 +77,11 @@ class Commands(Workers):
         (rig.folder / "pool.json").write_text('{"pool_size": 8}')
         super().__init__(rig)
         command = re.search(r"switchback agent --cluster pool-01 (.*)", page)[1]
-        Agent(
-            rig, "--cluster", self.cluster, *command.split(), "--poll=300ms", "--timeout=20s", *self.options
-        )
+        Agent(rig, "--cluster", CLUSTER, *command.split(), "--poll=300ms", "--timeout=20s", *self.options)
 
 
 class SlowCommands(Commands):
     options = ("--converges-within=30s",)
-
-
-class SharedCommands(Commands):
-    cluster = f"{CLUSTER}*"
 
 
 class Callbacks(Workers):

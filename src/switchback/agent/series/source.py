@@ -75,6 +75,7 @@ def warn_once(message: str) -> None:
 class Source(AgentStream):
     def __init__(self, sources: "Sources", spool: Spool) -> None:
         super().__init__(sources.link_config, spool)
+        self.name = spool.origin.node
         self.problem = ""
         self.listed_us = 0
         """It was not among the agent's targets before this."""

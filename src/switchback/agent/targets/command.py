@@ -2,10 +2,8 @@
 
 import contextlib
 import errno
-import hashlib
 import os
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -35,8 +33,6 @@ class Command:
         self._apply = apply
         self._read = read
         self._timeout_s = timeout_s
-        place = socket.gethostname(), os.stat(os.curdir).st_ino, list(apply)
-        self._identity = f"command:{hashlib.sha256(ascii(place).encode()).hexdigest()[:16]}"
 
     def read(self, interrupted: threading.Event | None = None) -> Reading:
         output = self._run(self._read, b"", interrupted or threading.Event())
@@ -53,13 +49,7 @@ class Command:
         converging = tells and printed["converging"]
         if not isinstance(converging, bool):
             raise TargetError(f'{self._read[0]} must print "converging" as true or false')
-        return Reading(
-            among(self.settings, printed),
-            converging,
-            printed.get("instance"),
-            tells=tells,
-            identity=self._identity,
-        )
+        return Reading(among(self.settings, printed), converging, printed.get("instance"), tells=tells)
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
         given = msgspec.json.encode(change.values) + b"\n"

@@ -14,6 +14,7 @@ from typing import get_args
 from msgspec.structs import replace
 
 from switchback.agent.state_dir import StateDir
+from switchback.agent.stream import AgentStream
 from switchback.agent.targets import dry_run, left_behind
 from switchback.agent.targets.crashes import Crashes
 from switchback.agent.targets.cut_short import owing_for_cut_short
@@ -21,7 +22,6 @@ from switchback.agent.targets.handovers import Handovers, LastWatchdog, Twin
 from switchback.agent.targets.keeper import Keeper
 from switchback.agent.targets.membership import Membership
 from switchback.agent.targets.observer import SERVES_NOTHING, Look, Observer, digest_of, is_another_server
-from switchback.agent.targets.reporting import Reporting
 from switchback.agent.targets.rules import (
     READ_PATIENCE_US,
     Action,
@@ -76,7 +76,7 @@ class Driver:
         self,
         target: Target,
         observer: Observer,
-        stream: Reporting,
+        stream: AgentStream,
         state_dir: StateDir,
         watch: Watch,
         membership: Membership,
@@ -102,7 +102,7 @@ class Driver:
         self._twin: Twin | None = None
         """Until that has spoken, this agent sends no state, which would hide the twin's."""
         self._has_met_others = False
-        self._silence, self._crashes = Silence(), Crashes(stream.name)
+        self._silence, self._crashes = Silence(), Crashes(stream.spool.origin.node)
         self._read_took_us = 0
         self._answer: CacheAnswer | None = None
         self._said: Troubles = {}
@@ -175,9 +175,9 @@ class Driver:
                 self._observer.interrupt()
             self._observer.doubt(self._state.settings_in(*UNSETTLED))
         if self._observer.wants_a_cut:
-            self._stream.want_cut()
+            self._stream.cut_wanted.set()
         if step.stuck:
-            self._stream.note_deaths(Death(self._stream.name, ended_us, ended_us))
+            self._stream.spool.note_deaths(Death(self._stream.spool.origin.node, ended_us, ended_us))
         if self._stopping and self._state.undoes_treatment(observed) and (now := self._stream.now()):
             self._undone_us = now.low_us
         await self._keep(troubles, step.not_back)
@@ -197,11 +197,12 @@ class Driver:
 
     def _note_deaths(self, observed: Reading | TargetError, began_us: int, ended_us: int) -> None:
         """A server that has two addresses dies once, under the one that drives it."""
+        spool = self._stream.spool
         restarting = self._watch.orders.spec.apply_may_restart and bool(self._state.settings_in(*UNSETTLED))
         if isinstance(observed, Reading) and observed.deaths is not None:
-            self._stream.note_deaths(*(Death(each[-128:], began_us, ended_us) for each in observed.deaths))
+            spool.note_deaths(*(Death(each[-128:], began_us, ended_us) for each in observed.deaths))
         elif (own := self._crashes.see(observed, began_us, ended_us, is_restarting=restarting)) is not None:
-            self._stream.note_deaths(*(() if self._membership.twin else own))
+            spool.note_deaths(*(() if self._membership.twin else own))
 
     def _outwait_last_watchdog(self, observed: Reading | TargetError, now_us: int) -> None:
         is_on_control = isinstance(observed, Reading) and not self._state.moved(observed)
@@ -313,11 +314,11 @@ class Driver:
     def _inherit(self, reading: Reading | None) -> None:
         if self._stream.ready and not self._keeper.inherited:
             self._state = self._keeper.inherit(self._state, reading)
-            if first := self._stream.grant:
+            if first := self._stream.link.grant:
                 settings, last = self._target.settings, self._stream.first_state
                 self._state = owing_for_cut_short(self._state, settings, first, last)
             self._membership.observer = self._observer
-            self._handovers, grant = Handovers(self._stream.first_state), self._stream.grant
+            self._handovers, grant = Handovers(self._stream.first_state), self._stream.link.grant
             if self._keeper.is_from_elsewhere and not (grant and grant.name_is_shared):
                 self._last_watchdog = LastWatchdog(self._began_us + self._timeout_us)
 
@@ -331,7 +332,7 @@ class Driver:
         awaits_word = self._twin or self._handovers.may_explain(self._state.rolled_back)
         if awaits_word and monotonic_us - self._asked_us >= SECOND_US:
             self._asked_us = monotonic_us
-            self._stream.renew()  # No grant is sent for a watchdog's word, or a twin's.
+            self._stream.link.renew()  # No grant is sent for a watchdog's word, or a twin's.
 
     def _await_twin(self, grant: Grant, now_us: int) -> None:
         if not (self._has_met_others or self._stopping) and grant.name_is_shared and self._keeper.was_driven:
@@ -343,7 +344,7 @@ class Driver:
             self._state = self._state._replace(rolled_back=self._state.rolled_back | news)
 
     def _follow_grant(self) -> None:
-        name_is_shared = bool((grant := self._stream.grant) and grant.name_is_shared)
+        name_is_shared = bool((grant := self._stream.link.grant) and grant.name_is_shared)
         if grant and self._keeper.inherited and (now := self._stream.now()):
             self._follow_others(grant, now.low_us)
         if self._observer.name_is_shared and not name_is_shared:
@@ -459,7 +460,7 @@ class Driver:
                 rollback_us=self._handovers.span_of(state.rolled_back),
             )
             if _gist(new) != _gist(last) or stored != self._stream.pending:
-                self._stream.want_cut()
+                self._stream.cut_wanted.set()
 
     def _beat(self) -> None:
         state = self._state
@@ -480,7 +481,7 @@ class Driver:
             )
             if self._observer.state:
                 self._observer.state = replace(self._observer.state, answer=self._answer)
-            self._stream.want_cut()
+            self._stream.cut_wanted.set()
 
 
 def _cause(state: State, reading: Reading) -> str:

@@ -29,5 +29,4 @@ def answer(
             problem = f"It cannot be read: {error}"
     converges_us += observed.lag_us if isinstance(observed, Reading) else 0
     problem, warning = problem[:MAX_DETAIL_CHARACTERS], warning[:MAX_DETAIL_CHARACTERS]
-    identity = observed.identity[:MAX_DETAIL_CHARACTERS] if isinstance(observed, Reading) else ""
-    return CacheAnswer(question.id, tuple(control), problem, refusal == "", converges_us, warning, identity)
+    return CacheAnswer(question.id, tuple(control), problem, refusal == "", converges_us, warning)

@@ -3,10 +3,10 @@
 import asyncio
 
 from switchback.agent.state_dir import StateDir
+from switchback.agent.stream import AgentStream
 from switchback.agent.targets.left_behind import LeftBehind
 from switchback.agent.targets.observer import digest_of, is_another_server
 from switchback.agent.targets.pending import PendingRestore
-from switchback.agent.targets.reporting import Reporting
 from switchback.agent.targets.state import State
 from switchback.agent.targets.target import Reading
 from switchback.clock import SECOND_US
@@ -16,7 +16,7 @@ _CLOCK_ERROR_US = SECOND_US
 
 
 class Keeper:
-    def __init__(self, state_dir: StateDir, stream: Reporting, found: PendingRestore, agent: int) -> None:
+    def __init__(self, state_dir: StateDir, stream: AgentStream, found: PendingRestore, agent: int) -> None:
         """`found` is what the folder had, and `agent` is as in `CacheState`."""
         self.inherited = False
         """It has heard what the ledger had."""

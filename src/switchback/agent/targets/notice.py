@@ -2,13 +2,10 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
-from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
-from switchback.agent.shared.names import clusters_matching, is_pattern
 from switchback.agent.stream import link_config_of, open_stream
 from switchback.agent.targets.left_behind import LeftBehind
 from switchback.agent.targets.observer import Observations
@@ -43,14 +40,6 @@ async def send_notice(
     `undone_us` is on this machine's monotonic clock. With no `state` it tells only that, in a state dated 0,
     which replaces no agent's.
     """
-    if is_pattern(target.cluster):
-        names = [
-            replace(target, cluster=each) for each in await clusters_matching(target.config, target.cluster)
-        ]
-        send = partial(
-            send_notice, state=state, retire=retire, unless_taken_over=unless_taken_over, undone_us=undone_us
-        )
-        return _check_all_told(target, await asyncio.gather(*map(send, names), return_exceptions=True))
     link_config = link_config_of(target.config, target.cluster)
     stream = open_stream(link_config, MemoryFolder(), new_stream_id(first_shard=True), target.name, "app")
     stream.describe = lambda: NodeReport(asked=())
@@ -66,9 +55,7 @@ async def send_notice(
             state = CacheState(0)
         else:
             state = replace(state, at_us=now.high_us, members=last.members)
-            state = replace(
-                state, rolled_back=last.rolled_back, rollback_us=last.rollback_us, sharing=last.sharing
-            )
+            state = replace(state, rolled_back=last.rolled_back, rollback_us=last.rollback_us)
         if undone_us:
             age_us = link_config.clock.monotonic_us() - undone_us
             state = replace(state, undone_us=max(0, now.low_us - age_us - drift_us(age_us)))
@@ -87,12 +74,3 @@ async def send_notice(
             f"{target.cluster} has had no agent named {target.name!r}, so nothing was retired. "
             "`switchback status` names each that is absent."
         )
-
-
-def _check_all_told(target: TargetName, failures: Sequence[BaseException | None]) -> None:
-    """A cluster that came after the agent had gone has never heard of it."""
-    for failure in filter(None, failures):
-        if not isinstance(failure, NotFoundError):
-            raise failure
-    if all(failures):
-        raise NotFoundError(f"No cluster of {target.cluster} has had an agent named {target.name!r}.")

@@ -5,7 +5,6 @@ from typing import TYPE_CHECKING, ClassVar
 import msgspec
 
 from switchback.agent.targets.command import Command
-from switchback.agent.targets.valkey.managed import ManagedValkey
 from switchback.agent.targets.valkey.server import Valkey
 
 if TYPE_CHECKING:
@@ -46,21 +45,6 @@ class CommandSpec(_Spec, frozen=True):
         return Command(self.apply, self.read, self.settings, self.timeout_s)
 
 
-class ManagedValkeySpec(_Spec, frozen=True):
-    """`read` is empty if INFO shows every setting."""
-
-    apply: list[str]
-    read: list[str]
-    settings: list[str]
-    url: str
-    password: str | None
-    apply_may_restart: ClassVar[bool] = False
-
-    def open(self) -> ManagedValkey:
-        command = Command(self.apply, self.read, self.settings, self.timeout_s)
-        return ManagedValkey(command, bool(self.read), self.url, self.password, self.timeout_s)
-
-
 class KubernetesSpec(_Spec, frozen=True):
     ref: str
     settings: dict[str, str]
@@ -83,4 +67,4 @@ class KubernetesSpec(_Spec, frozen=True):
         return msgspec.structs.replace(self, **place, slow=True, restarts=opened.restarts)
 
 
-Spec = ValkeySpec | CommandSpec | ManagedValkeySpec | KubernetesSpec
+Spec = ValkeySpec | CommandSpec | KubernetesSpec

@@ -84,8 +84,6 @@ class Reading(NamedTuple):
     """What the values could delete for good, though control would keep it. Empty if nothing, or unknown."""
     costs: Callable[[Settings, Settings], str] = lambda control, values: ""
     """What else each flip to them would cost. It bars nothing."""
-    identity: str = ""
-    """What another agent of the same target would give too. See `CacheFinding`."""
 
     def unless_unserved(self, why: str) -> "Reading":
         return self._replace(converging=True, unserved=True, waits_for=why) if why else self

@@ -31,7 +31,6 @@ from switchback.server.http.base import (
 from switchback.server.http.routes import get, post
 from switchback.server.placement.shares import check_share
 from switchback.server.results.disk_forecast import Forecaster
-from switchback.server.results.shared_targets import flipping_together
 from switchback.wire.limits import Instant
 
 
@@ -101,14 +100,6 @@ def routes(
         check_share(caller(request).scope, catalog.records, experiment, now_us())
         return experiment
 
-    async def with_shared_targets(experiment: Experiment, body: Submission) -> Experiment:
-        """If the owners give no answer in time, a shared target's agent still keeps it on control."""
-        reports = await forecaster.reports_before(experiment) if forecaster else None
-        is_coin_named = body.experiment.coin is not None or experiment.name in catalog.records
-        together = flipping_together(experiment, is_coin_named, reports or ())
-        rules.check(together)
-        return together
-
     async def forecast(experiment: Experiment, force: bool) -> DiskForecast | None:
         return await forecaster.admit(experiment, force) if forecaster else None
 
@@ -154,24 +145,21 @@ def routes(
         experiment = submitted(request, body)
         found = None
         if experiment.name not in catalog.records:
-            experiment = await with_shared_targets(experiment, body)
             found = await forecast(experiment, body.force)
-            if body.experiment.start_us is None:  # Those took some time.
-                experiment = msgspec.structs.replace(submitted(request, body), coin=experiment.coin)
+            if body.experiment.start_us is None:
+                experiment = submitted(request, body)  # The forecast took some time.
             elif catch_up:
                 await catch_up(experiment.start_us)
         change = await catalog.create(
             experiment, caller(request).id, body.request, body.webhook or "", kept_apart
         )
-        return msgspec.structs.replace(change, disk=found, coin=catalog.records[change.name].experiment.coin)
+        return msgspec.structs.replace(change, disk=found)
 
     async def edit(request: web.Request, body: Submission) -> Change:
         """Change the blocks that no grant covers yet."""
         _check_name(request, body)
         experiment = submitted(request, body)
-        found = None
-        if experiment.name in catalog.records:
-            found = await forecast(await with_shared_targets(experiment, body), body.force)
+        found = await forecast(experiment, body.force) if experiment.name in catalog.records else None
         change = await catalog.edit(experiment, caller(request).id, body.request, body.webhook)
         return msgspec.structs.replace(change, disk=found)
 

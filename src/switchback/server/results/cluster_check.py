@@ -76,8 +76,6 @@ def _findings(shard: OwnedShard, question: CacheQuestion) -> list[CacheFinding]:
                     answer.tried_treatment,
                     answer.converges_us,
                     answer.warning,
-                    answer.identity,
-                    cache.state.sharing.pattern if cache.state and cache.state.sharing else "",
                 )
             )
         elif cache.retired_us is None:

@@ -38,7 +38,10 @@ class Forecaster:
     async def admit(self, experiment: Experiment, force: bool) -> DiskForecast | None:
         """Refuse it if the disks would fill, and it would add to that. None if there was no time to ask."""
         now_us, stored = self._catalog.known_now().high_us, self._catalog.records.get(experiment.name)
-        if (reports := await self.reports_before(experiment)) is None:
+        try:  # A server that does not answer must not make it miss its start.
+            async with asyncio.timeout(None if stored else (experiment.start_us - now_us) / SECOND_US / 4):
+                reports = await self._recent_reports(now_us)
+        except TimeoutError:
             return None
         traffic, disks = _traffic(reports), self._disks(reports)
         others = [record for record in self._catalog.records.values() if record.name != experiment.name]
@@ -53,15 +56,6 @@ class Forecaster:
             )
         sending = any(shard.measurements_per_s for shard in traffic if shard.cluster in experiment.weights)
         return after if sending else replace(after, measurements_per_s=0)
-
-    async def reports_before(self, experiment: Experiment) -> Sequence[SelfReport] | None:
-        """None if there was no time. A server that does not answer must not make it miss its start."""
-        now_us, is_new = self._catalog.known_now().high_us, experiment.name not in self._catalog.records
-        try:
-            async with asyncio.timeout((experiment.start_us - now_us) / SECOND_US / 4 if is_new else None):
-                return await self._recent_reports(now_us)
-        except TimeoutError:
-            return None
 
     async def _recent_reports(self, now_us: int) -> Sequence[SelfReport]:
         """Traffic is a long-run mean, so a script that creates many experiments need not ask for each."""

@@ -51,7 +51,7 @@ from switchback.server.results.by_cluster import (
 )
 from switchback.server.results.cluster_check import check_shard, one_check
 from switchback.server.results.outliving import outliving
-from switchback.wire.vouch import CacheQuestion, Sharing
+from switchback.wire.vouch import CacheQuestion
 
 T = TypeVar("T")
 
@@ -63,12 +63,6 @@ QUICK_PATIENCE_S = 0.75
 _SHARED_FOR_S = 1.0
 _STRETCH_STREAMS = 2000
 """Reported on between two turns of the event loop. A busy owner's turns are long, so it takes few."""
-
-
-class SharedTarget(msgspec.Struct, frozen=True):
-    cluster: str
-    name: str
-    sharing: Sharing
 
 
 class SelfReport(msgspec.Struct, frozen=True):
@@ -88,7 +82,6 @@ class SelfReport(msgspec.Struct, frozen=True):
     watch_healths: list[WatchHealth] = msgspec.field(default=[], name="sights")
     halt_statuses: list[HaltStatus] = msgspec.field(default=[], name="reaches")
     denials: list[Denial] = []
-    shared_targets: list[SharedTarget] = []
 
 
 def served_clusters(reports: Sequence[SelfReport]) -> set[str]:
@@ -135,7 +128,6 @@ class LocalShards:
             for pause in (*record.open_pauses, *catalog.unstored_pauses(name))
             if not record.loss and is_leased(record, now.low_us if now else 0, pause)
         ]
-        shared: list[SharedTarget] = []
         for name, shard in sorted(self._core.shards.items()):
             with contextlib.suppress(UnavailableError):
                 view = shard.view()
@@ -144,11 +136,6 @@ class LocalShards:
                 waiting += _first_waiting(view)
                 rosters += [_roster_summary(view)] if view.streams else []
                 caches += shard.cache_troubles()
-                shared += (
-                    SharedTarget(view.cluster, name, each.state.sharing)
-                    for name, each in shard.state.targets.known.items()
-                    if each.state and each.state.sharing and each.retired_us is None
-                )
                 watch_healths += watch_healths_of(shard)
                 halt_statuses.append(halt_status_of(shard, halts, pauses, explained))
                 traffic.append(
@@ -193,7 +180,6 @@ class LocalShards:
             watch_healths=watch_healths,
             halt_statuses=halt_statuses,
             denials=denials,
-            shared_targets=shared,
         )
 
     def _shard(self, name: str) -> OwnedShard:
@@ -291,7 +277,6 @@ class Owners:
             watch_healths=[watch_health for part in parts for watch_health in part.watch_healths],
             halt_statuses=[halt_status for part in parts for halt_status in part.halt_statuses],
             denials=[denial for part in parts for denial in part.denials],
-            shared_targets=[target for part in parts for target in part.shared_targets],
         )
 
     async def reports(self, quick: bool = False, explained: str = "") -> list[SelfReport]:

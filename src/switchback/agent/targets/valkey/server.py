@@ -23,7 +23,7 @@ import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-from switchback.agent.targets.target import Change, Reading, TargetDownError, TargetError, Usage, among
+from switchback.agent.targets.target import Change, Reading, TargetDownError, TargetError, Usage
 from switchback.agent.targets.valkey import eviction
 from switchback.agent.targets.valkey.address import Address, unreadable
 from switchback.clock import SECOND_US
@@ -40,7 +40,7 @@ REDIAL_S = 1.0
 """An open connection stays with its server when a name, a Service or a balancer moves to another."""
 _NEEDS = (
     f"The agent needs Valkey, or Redis {OLDEST_MAJOR} or later, and the right to run INFO, CONFIG GET and "
-    "CONFIG SET. Where a host forbids CONFIG, add --apply."
+    "CONFIG SET. Where a host forbids CONFIG, use --apply and --read."
 )
 _READS_WHEN_DOWN = "cluster-allow-reads-when-down"
 _UNITS = {"b": 1, "k": 10**3, "m": 10**6, "g": 10**9, "kb": 1 << 10, "mb": 1 << 20, "gb": 1 << 30}
@@ -174,27 +174,20 @@ class Valkey:
         saves, path = rewrites["calls"] - rewrites["failed_calls"], str(info["config_file"])
         self._file = _ConfigFile(path, changed_ns if path == self._file.path else _changed_ns(path), saves)
         resets = self._count_resets(info)
-        values = {name: found[parameter] for name, parameter in self._parameters.items()}
-        return self._reading_of(info, values, resets)._replace(
-            revision=self._count_revisions(((info["run_id"], resets), found), _writes_in(info)),
-            saves=saves if path else None,
-            local=self._is_direct(info),
-            stops_alone=bool(info.get("cluster_enabled")) and found.get(_READS_WHEN_DOWN) == "no",
-        )
-
-    def _reading_of(self, info: dict[str, Any], values: Settings, resets: int = 0) -> Reading:
-        """All that INFO tells without CONFIG."""
         memory = eviction.Memory(
             info["maxmemory_policy"], info["maxmemory"], info["used_memory"], info["used_memory_startup"]
         )
         return Reading(
-            values=values,
+            values={name: found[parameter] for name, parameter in self._parameters.items()},
             instance=info["run_id"],
-            identity=f"server:{info['run_id']}",
+            revision=self._count_revisions(((info["run_id"], resets), found), _writes_in(info)),
             uptime_us=(info["uptime_in_seconds"] + 1) * SECOND_US,
+            saves=saves if path else None,
             usage=Usage(info["keyspace_hits"], info["keyspace_misses"], resets),
             standby=info["role"] != "master",
-            means=means,
+            local=self._is_direct(info),
+            stops_alone=bool(info.get("cluster_enabled")) and found.get(_READS_WHEN_DOWN) == "no",
+            means=_means,
             destroys=partial(self._compare, eviction.loss, memory),
             costs=partial(self._compare, eviction.cost, memory),
         )
@@ -207,8 +200,9 @@ class Valkey:
         values: Settings,
     ) -> str:
         def under(settings: Settings) -> eviction.Memory:
-            own = among(self._parameters, settings)
-            return serving.under({self._parameters[name]: _canonical(each) for name, each in own.items()})
+            return serving.under(
+                {self._parameters[name]: _canonical(each) for name, each in settings.items()}
+            )
 
         return rule(under(control), under({**control, **values}))
 
@@ -313,7 +307,7 @@ def _writes_in(info: dict[str, Any]) -> int:
     return int(info.get("cmdstat_config|set", {}).get("calls", 0))
 
 
-def means(found: str, value: Any) -> bool:
+def _means(found: str, value: Any) -> bool:
     return found in (_text(value), _canonical(value))
 
 

@@ -1,1 +1,0 @@
-"""One target that several clusters share, such as a connection pool."""
