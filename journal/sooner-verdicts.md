@@ -1,7 +1,9 @@
 # The direct effect on the first day, and the longest hold first
 
+**This was taken out before any release had it.** [The later entry](order-of-holds.md) says why. What follows describes it as it was built.
+
 **Problem.** A 2% gain got "Ship it" on day 12, and until then a user saw only a very wide interval. [The estimator had little left to give](lasting-verdicts.md#where-the-power-goes).
-The wait had two causes. Rare stalls need five days on treatment, and leaks need the longest hold, which came last. [The method](../docs/method.md) has the rule and today's figures.
+The wait had two causes. Rare stalls need five days on treatment, and leaks need the longest hold, which came last.
 
 Unless they say otherwise, the figures here are percentages from the tuning seeds, on 40 clusters at 20/5. The recorded series are 19 latencies from
 microsoft/cloud-monitoring-dataset, and 13 server metrics from the Numenta Anomaly Benchmark. Both have the MIT licence.

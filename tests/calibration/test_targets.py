@@ -48,11 +48,7 @@ QUICK = [
     (launch.misleading("hourly-job", clusters=4, lengths=(60, 30)), 40),
     (launch.misleading("slight-shared-autoscaler", clusters=4, lengths=(60, 30), days=7), 40),
     (launch.leak("steady", clusters=4), 40),
-    *(
-        (neighbours.case("nothing", neighbours.Company(n, n, 0, by_design=by_design)), seeds)
-        for n, seeds in ((1, 40), (10, 20))
-        for by_design in (True, False)
-    ),
+    *((neighbours.case("nothing", neighbours.Company(n, n, 0)), seeds) for n, seeds in ((1, 40), (10, 20))),
     (peak.case(40), 40),
     *((case, 100) for case in labels.CASES if case.name == "labels/error/1c-60/30-2d"),
     *((statistics.nothing(world, declared=True), 30) for world in ("ratio-with-a-scan", "ratio-of-batches")),

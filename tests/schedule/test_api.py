@@ -233,12 +233,3 @@ async def test_a_halt_credential_halts_and_lists_and_changes_nothing_else(ask):
     assert (await ask("/v1/experiments", None, "pager"))[0] == 200
     status, summary = await ask("/v1/experiments/eviction/halt", {}, "pager")
     assert (status, summary["state"]) == (200, "halted")
-
-
-async def test_create_keeps_an_experiment_apart_from_one_that_starts_with_it(servers, world):
-    held = {"coin": "staged", "block_us": 1200 * S, "blocks": 1008, "hold_us": None}
-    for name, ask in zip("ab", servers, strict=True):
-        file = experiment(name=name, control={}, treatment={}, **held)
-        assert (await ask("/v1/experiments", {"experiment": file}))[0] == 200
-    await (catalog := world.server()).refresh()
-    assert [bool(catalog.records[name].experiment.variant) for name in "ab"] == [False, True]

@@ -1,6 +1,5 @@
 """`quiet`: its words, the arms that it gives, its edits, and what the commands say."""
 
-import hashlib
 import json
 from datetime import datetime
 
@@ -142,21 +141,6 @@ def test_quiet_blocks_are_on_control_and_break_no_hold(text, kind):
             short[start : start + count] = False
         assert laid.coin == "independent" or (arms[:, short][:, 0::2] != arms[:, short][:, 1::2]).all()
         assert laid.assignment()("a", 333, 301) == bytes(arms[0, 333:634].tolist())
-
-
-def test_the_arms_never_change():
-    laid = (with_quiet(text, **kind) for text in ("Fri 16:00-Mon 08:00 UTC", NIGHTS) for kind in KINDS)
-    digest = hashlib.sha256(b"".join(grid(each).astype(np.uint8).tobytes() for each in laid)).hexdigest()
-    assert digest[:16] == "4225675bbab0ab42"
-
-
-def test_quiet_weekends_leave_the_ramp_the_opening_and_a_hold_of_days():
-    for hours in range(0, 168, 5):
-        laid = with_quiet(WEEKENDS, start_us=T0 + hours * HOUR)
-        free = grid(laid)[:, ~quiet_flags(laid)]
-        assert free[:, :2].sum(axis=1).tolist() == [0, 0, 0, 1]
-        assert (free[0, 2:30] != free[1, 2:30]).all() and (free[0, 30:] == free[1, 30:]).all()
-        assert max(each.hold for each in laid.design.rounds()) * laid.block_us >= 60 * HOUR
 
 
 def test_a_screen_and_its_winner_keep_them_too():

@@ -18,12 +18,11 @@ from switchback.analysis.inputs.neighbours import neighbours_in
 from switchback.analysis.inputs.panel import Panel
 from switchback.analysis.inputs.table import NO_ARM, Begun, Flags, Schedule, Series, Table
 from switchback.analysis.plans import planning
-from switchback.analysis.plans.apart import kept_apart
 from switchback.analysis.report import Breakdown, Results
 from switchback.analysis.results import results
 from switchback.analysis.verdicts.decision import analyze
 from switchback.ledger.seal import Seal
-from switchback.schedule.experiment import MINUTE_US, Experiment, Metric
+from switchback.schedule.experiment import Experiment, Metric
 from switchback.schedule.pauses import Pause
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
 from switchback.schedule.screen import Step
@@ -47,10 +46,6 @@ def after_every_pair(run: Run, step: int = 1) -> Iterator[Results]:
     return (analyze(table.first(pairs)) for pairs in range(step, table.pairs + 1, step))
 
 
-def after(run: Run, hours: int) -> Results:
-    return analyze(_table(run).first(hours * 60 * MINUTE_US // (2 * run.experiment.block_us)))
-
-
 def beside(run: Run, others: Iterable[Experiment], step: int) -> Iterator[Results]:
     """Every `step` pairs, with other experiments on the same clusters."""
     table, experiment = _table(run), run.experiment
@@ -60,14 +55,6 @@ def beside(run: Run, others: Iterable[Experiment], step: int) -> Iterator[Result
     )
     table = replace(table, neighbours=tuple(neighbours))
     return (analyze(table.first(pairs)) for pairs in range(step, table.pairs + 1, step))
-
-
-def created_in_turn(experiments: Iterable[Experiment]) -> list[Experiment]:
-    """Each with the schedule that `create` would give it, beside those before it."""
-    created: list[Experiment] = []
-    for each in experiments:
-        created.append(kept_apart(each, map(ExperimentRecord.begin, created)))
-    return created
 
 
 def in_buckets(run: Run, edges: Floats, counts: Ints, step: int) -> Iterator[Results]:

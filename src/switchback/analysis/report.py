@@ -166,8 +166,6 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     lasting: Interval = Interval()
     """If its `low` is above zero, or its `high` below, the holds show that a clear effect lasts. The primary
     metric then has its verdict, though its interval may include zero."""
-    lasting_error: float | None = None
-    """After an opening: the standard error of the answer that must show that."""
     clusters: tuple[ClusterResult, ...] = ()
     slices: tuple[SliceResult, ...] = ()
     reports: bool = False
@@ -235,32 +233,6 @@ class BothAnswers(msgspec.Struct, frozen=True):
     without: Answer
 
 
-class DirectEffect(msgspec.Struct, frozen=True, kw_only=True):
-    """On the primary statistic, within a cluster and within a block. It is not what a launch would do."""
-
-    effect: float | None
-    low: float | None
-    high: float | None
-    control: float
-    relative: Interval
-    """As a share of control. Empty unless control is clear of zero."""
-    pairs: int
-    complete: bool
-    """The pairs that measure it have all been sealed, so it will not change."""
-
-
-class StillTesting(msgspec.Struct, frozen=True):
-    """What stands between the direct effect and any advice to ship."""
-
-    tests: tuple[str, ...]
-    """`launch`: whether something shared or slow takes the effect back. `slow_harm`, such as a leak.
-    `rare_harm`, such as a stall."""
-    left_us: int
-    """From the last sealed pair."""
-    until_day: int
-    """Of the experiment, whose first 24 hours are day 1. A small effect may need longer."""
-
-
 class Results(msgspec.Struct, frozen=True, kw_only=True):
     """The top-level numbers are those of the primary metric. The verdict allows for the guardrails too."""
 
@@ -305,8 +277,6 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     longest_hold_left_us: int | None = None
     """From the last sealed pair until the longest hold on treatment ends, and slow harm has been tested.
     None once it has, or with `settles_within`. Until then no verdict means that it may ship."""
-    direct: DirectEffect | None = None
-    still_testing: StillTesting | None = None
     metrics: tuple[MetricResult, ...] = ()
     """The primary metric, then the guardrails."""
     reported: tuple[MetricResult, ...] = ()

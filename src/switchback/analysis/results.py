@@ -330,7 +330,6 @@ def read_run(
         washout_us=current.washout_us,
         settles_within_us=current.settles_within_us,
         planned_pairs=(last_block - start) // 2,
-        first_planned_pairs=max(planned_end - start, 0) // 2,
         confirmed=only(tallies.confirmed),
         excluded=only(tallies.excluded),
         # A node that is cut off for long enough to be late has no grant, and runs control.
@@ -531,9 +530,6 @@ def _schedule(record: ExperimentRecord, clusters: tuple[str, ...], blocks: range
                 rounds.append(moved)
     halves = sides if (sides < 0).any() else None
     quiet = record.experiment.quiet_blocks
-    opening = msgspec.structs.replace(first, quiet=quiet).opening_pairs * (first.ramp_block == blocks.start)
     paired, grouped = first.coin != "independent", bool(first.groups)
     quiet = counted_from(blocks.start, quiet)
-    return Schedule(
-        arms, matches, paired, tuple(rounds), sides=halves, opening=opening, grouped=grouped, quiet=quiet
-    )
+    return Schedule(arms, matches, paired, tuple(rounds), sides=halves, grouped=grouped, quiet=quiet)

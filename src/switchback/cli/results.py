@@ -140,7 +140,6 @@ def show(
         "What": about,
         "Cost": verdicts.worth_sentences(results),
         "Now": now,
-        "Seen": verdicts.direct_lines(results),
         "Why": results.reasons,
         "Next": results.next_steps,
         "Note": results.notes,

@@ -7,19 +7,15 @@ share feels the change as it would a launch. A round is two long holds, one on e
 shows what is left once slow carry-over has passed.
 
 The default coin, `staged`, starts with a ramp: in the first pair only the quietest tenth of the traffic
-flips. Pairs on the matches' tosses follow. After that every toss is the fleet's, since only the whole fleet
-can show what a launch does to something shared. Stretches of short pairs take turns with rounds, and one
-round in each two weeks holds treatment for four days, to show slow harm. Treatment comes first in that one.
-The seed shakes every length, so that no flip is tied to an hour of the day. The stored layout says the rest:
+flips, and the second is on the matches' tosses. After that every toss is the fleet's, since only the whole
+fleet can show what a launch does to something shared. Stretches of short pairs take turns with rounds, and
+every fifth round holds treatment for four days, to show slow harm. Treatment comes first in that
+one, so the flip back shows whether a harm was its doing. The seed shakes every length, so that no flip is
+tied to an hour of the day. Under `matched`, each match puts one cluster in each half of the fleet, and the
+halves run that same schedule on opposite arms.
 
-3. The matches' tosses last some hours, and show the direct effect. A few of the fleet's pairs then show any
-   large loss through something shared. The longest hold comes next, so that slow and rare harm have had their
-   time when the estimate is ready. Later holds take turns with no toss, since two in a row on one arm waste a
-   flip. A `variant` has other lengths and another order, so that it can be told from its neighbours.
-2. One pair is on the matches' tosses, and the longest hold is in the fifth round. Under `matched`, each match
-   puts one cluster in each half of the fleet, and the halves run that same schedule on opposite arms.
-1. Lengths are fixed, every fourth round of `staged` is long on both arms, and `matched` holds each match in
-   one round of four, as `fleet` does in any layout.
+That is layout 2. In layout 1, lengths are fixed, every fourth round of `staged` is long on both arms, and
+`matched` holds each match in one round of four, as `fleet` does in either.
 
 With `groups`, the ramp takes whole groups. Two sides then run layout 2 on opposite arms, with their longest
 holds in the second round. Short pairs are twice as many, and of each two, a toss picks one to run together.
@@ -37,7 +33,7 @@ from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
 from itertools import accumulate
 from operator import attrgetter, itemgetter, xor
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 from blake3 import blake3
@@ -45,7 +41,7 @@ from blake3 import blake3
 from switchback.errors import InputError
 from switchback.schedule import groups
 from switchback.schedule.holds import LONG, HeldRound, Lengths, after_free, laid_around
-from switchback.spans import Spans, length
+from switchback.spans import Spans
 
 Coin = Literal["staged", "mixed", "matched", "fleet", "independent"]
 
@@ -69,41 +65,19 @@ LONG_ROUND_EVERY = 4
 LONG_HOLD = 3.25
 """Times the usual hold. By default the first long round ends just before 14 days do."""
 
-Layout = Literal[1, 2, 3]
+Layout = Literal[1, 2]
+NEWEST_LAYOUT: Layout = 2
 OPENING, STRETCH, USUAL_HOLD, LONGEST_HOLD, AFTER_LONGEST, SHAKE = 2 / 3, 1 / 4, 7 / 4, 8, 4, 1 / 12
 """The lengths of layout 2, in times to settle. By default two rounds take 4 days, and all five take 14."""
 LAST_SHAKE = 1 / 3
 """The flip that ends the longest hold comes up to this much later."""
 USUAL_ROUNDS = 4
-DIRECT, TOGETHER, FIRST_HOLD, AFTER_FIRST, LATER_HOLD, LATER_ROUNDS = (
-    5 / 6,
-    1 / 3,
-    35 / 4,
-    11 / 4,
-    31 / 12,
-    15.5,
-)
-"""The lengths of layout 3, in the same unit. The last is that of all its usual rounds together."""
-VARIANT_HOLDS = (5 / 4, 13 / 4)
-MIN_OPENING_PAIRS = 8
-"""For either part of its opening. Numbers need six, and some may be lost."""
-LONGEST_DIRECT, SHORTEST_RUN = 2, 14
-"""It is for runs that show the direct effect within a day, and last a week."""
 MIN_GROUPS_OPENING_BLOCKS = 28
 """Enough for the ramp, and for six pairs of each kind."""
 UNEVEN_HALVES = 0.05
 """Of the traffic. Halves that had to be more alike would be the same in every experiment."""
 
 _CONTEXT = "switchback 2027-01-05 assignment v1"
-
-
-class _Variant(NamedTuple):
-    hold: float
-    """The usual one, in times to settle."""
-    rounds: int
-    longest_after: int = 0
-    """So many of those usual rounds come before the longest hold."""
-    first_arm: int = 1
 
 
 class Design(msgspec.Struct, frozen=True, dict=True):
@@ -124,43 +98,18 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     ramp_block: int = 0
     """Under the staged coin, the even block at which the fleet first meets this treatment."""
     layout: Layout = 1
-    variant: int = 0
-    """Of layout 3. The first has the soonest verdict."""
     groups: dict[str, tuple[str, ...]] = {}
     """Only under the staged coin. See `schedule.groups`."""
     quiet: Spans = ()
     """Whole pairs of blocks."""
 
-    def newly_laid_out(self) -> "Design":
-        """With the newest layout that suits it. That is the first, if no other would change its arms."""
-        third, second, first = (msgspec.structs.replace(self, layout=each) for each in (3, 2, 1))
-        free_us = (self.blocks - length(self.quiet)) * self.block_us
-        has_time = free_us >= SHORTEST_RUN * DEFAULT_HOLD_US - 2 * self.block_us
-        is_soon = 0 < 2 * third.direct_pairs * self.block_us <= LONGEST_DIRECT * DEFAULT_HOLD_US
-        if has_time and is_soon and len(self.weights) > 1:
-            return third
-        return second if second.is_shaken else first
-
-    @cached_property
-    def direct_pairs(self) -> int:
-        """The pairs from the ramp on in which clusters run opposite arms. 0 unless layout 3 applies."""
-        is_staged = self.coin == "staged" and not self.groups
-        if not (self.layout == 3 and is_staged and self.is_shaken and self._has_long_round):
-            return 0
-        return max(self._in_pairs(DIRECT) // 2, MIN_OPENING_PAIRS)
-
     def after_ramp(self, pairs: int) -> int:
         """The pair that comes so many after the ramp's own. Quiet ones do not count."""
         return after_free(self.quiet, self.ramp_block, 2 * pairs) // 2
 
-    @property
-    def opening_pairs(self) -> int:
-        """The `direct_pairs`, and the quiet ones among them."""
-        return self.direct_pairs and self.after_ramp(self.direct_pairs - 1) + 1 - self.ramp_block // 2
-
     @cached_property
     def is_shaken(self) -> bool:
-        """Whether layout 2 or 3 applies. Both leave stated holds of the fleet, and runs with none, alone."""
+        """Whether layout 2 applies. It leaves stated holds of the whole fleet, and runs with none, alone."""
         if self.layout == 1 or self.settles_in_washout:
             return False
         if self.coin == "matched" and len(self.weights) > 1:
@@ -231,8 +180,7 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     def longest_hold_blocks(self) -> int:
         """No hold is longer, though a short run may have none so long."""
         if self.is_shaken:
-            first = FIRST_HOLD if self.direct_pairs else LONGEST_HOLD
-            longest = self._in_pairs(first + LAST_SHAKE) if self._has_long_round else self.hold_blocks
+            longest = self._in_pairs(LONGEST_HOLD + LAST_SHAKE) if self._has_long_round else self.hold_blocks
             return longest + 2 * self._shake_pairs
         grows = self._holds_fleet and self.hold_us is None and self.settles_blocks == self._default_settles
         return int(LONG_HOLD * self.hold_blocks) // 2 * 2 if grows else self.hold_blocks
@@ -307,8 +255,6 @@ class Design(msgspec.Struct, frozen=True, dict=True):
 
     @property
     def _rounds_before_longest(self) -> int:
-        if self.direct_pairs:
-            return self._variant.longest_after
         return 1 if self.groups else len(self._cycle) - 1
 
     @property
@@ -316,25 +262,7 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         """The fewest blocks before the first round."""
         if self.groups:
             return max(self._in_pairs(2 * OPENING) - 2 * self._shake_pairs, MIN_GROUPS_OPENING_BLOCKS)
-        if self.direct_pairs:
-            return 2 * self.direct_pairs + max(self._in_pairs(TOGETHER), 2 * MIN_OPENING_PAIRS)
         return max(self._in_pairs(OPENING) - 2 * self._shake_pairs, MIN_OPENING_BLOCKS)
-
-    @cached_property
-    def _variant(self) -> _Variant:
-        length, place, arm = _draw(self, "variant", 3 * self.variant, 3)
-        shortest, longest = VARIANT_HOLDS
-        hold = shortest + (longest - shortest) * length / 256 if self.variant else LATER_HOLD
-        rounds = round(LATER_ROUNDS / (2 * hold + STRETCH))
-        return (
-            _Variant(hold, rounds, place % (rounds + 1), arm & 1) if self.variant else _Variant(hold, rounds)
-        )
-
-    def first_arm(self, held: HeldRound) -> int | None:
-        """None if a toss decides it. Across a quiet time, two holds in a row on one arm waste no flip."""
-        if held.hold > held.second_hold:
-            return 1
-        return self._variant.first_arm if self.direct_pairs and not held.gap else None
 
     @property
     def _cycle(self) -> list[tuple[int, int]]:
@@ -342,10 +270,6 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         usual, longest = (self.hold_blocks, self.hold_blocks), self._in_pairs(LONGEST_HOLD)
         if not self._has_long_round:
             return [usual] * (USUAL_ROUNDS + 1)
-        if self.direct_pairs:
-            _, rounds, before, _ = self._variant
-            long_round = self._in_pairs(FIRST_HOLD), self._in_pairs(AFTER_FIRST)
-            return [*[usual] * before, long_round, *[usual] * (rounds - before)]
         if self.groups:
             return [usual, (longest, longest), usual]
         if self.coin == "matched":
@@ -418,7 +342,7 @@ class Design(msgspec.Struct, frozen=True, dict=True):
 
     def _default_hold_blocks(self) -> int:
         if self.is_shaken:
-            return self._in_pairs(self._variant.hold if self.direct_pairs else USUAL_HOLD)
+            return self._in_pairs(USUAL_HOLD)
         if self._holds_fleet:
             return 2 * self.settles_blocks if self._fits_a_round else 0
         if self.coin in ("staged", "mixed"):
@@ -523,8 +447,7 @@ def _mixed_arms(design: Design, cluster: str, first_block: int, end_block: int) 
     for held in design.rounds(first_block, end_block):
         whole = _is_fleet_round(design, held.number)
         stream, side = ("hold/", _LOW_BIT[0]) if whole else (f"hold/{leader}", as_match)
-        if (first_arm := design.first_arm(held)) is None:
-            first_arm = side[_draw(design, stream, held.number, 1)[0]]
+        first_arm = 1 if held.hold > held.second_hold else side[_draw(design, stream, held.number, 1)[0]]
         _hold(result, first_block, held, first_arm)
     return bytes(result)
 
@@ -557,7 +480,7 @@ def on_fleet_toss(design: Design, first_block: int, end_block: int) -> list[bool
 def _matched_pairs(design: Design, first_pair: int, end_pair: int) -> Sequence[int]:
     if design.coin == "mixed":
         return _rotating_pairs(first_pair, end_pair)
-    end = design.after_ramp((design.direct_pairs or 2) * (design.coin == "staged" and not design.groups))
+    end = design.after_ramp(2 * (design.coin == "staged" and not design.groups))
     return range(max(design.after_ramp(0) + 1, first_pair), min(end, end_pair))
 
 

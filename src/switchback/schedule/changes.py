@@ -459,7 +459,7 @@ def _with_ramp_at(experiment: Experiment, block: int) -> Experiment:
 def _say_the_same(stored: Experiment, given: Experiment) -> bool:
     """Where the ramp begins is the servers' to say, and so are the layout, a screen and what is implied."""
     stored = without_implied(candidates.as_written(stored))
-    given = msgspec.structs.replace(without_implied(given), layout=stored.layout, variant=stored.variant)
+    given = msgspec.structs.replace(without_implied(given), layout=stored.layout)
     given = msgspec.structs.replace(given, quiet_blocks=stored.quiet_blocks)
     return stored.canonical() == _with_ramp_at(given, stored.ramp_block).canonical()
 

@@ -15,7 +15,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 
 from switchback.clock import SECOND_US
-from switchback.schedule.assignment import Coin, Design, Layout, arms, quieted
+from switchback.schedule.assignment import NEWEST_LAYOUT, Coin, Design, Layout, arms, quieted
 from switchback.schedule.launch import Launch, launched_arms
 from switchback.schedule.plan import slice_edges_us
 from switchback.schedule.screen import Screen, Turns
@@ -167,8 +167,6 @@ class Experiment(
     """Where the staged coin's schedule begins. The servers move it to any edit of the arms or the coin."""
     layout: Layout = 1
     """Of its holds. The servers choose it, and change it only where they move the ramp."""
-    variant: int = 0
-    """Of that layout. The servers choose the one whose holds can best be told from its neighbours'."""
     candidates: dict[str, dict[str, Any]] = {}
     """Each one's settings. `treatment` is then empty, until the servers give it the winner's."""
     keep: tuple[str, ...] = ()
@@ -327,15 +325,14 @@ class Experiment(
             settles_within_us=self.settles_within_us,
             ramp_block=self.ramp_block,
             layout=self.layout,
-            variant=self.variant,
             groups=self.groups,
             quiet=self.quiet_blocks,
         )
 
     def newly_laid_out(self) -> "Experiment":
-        """With the newest layout that suits it. A screen may leave its winner too little time for 3."""
-        layout = self.design.newly_laid_out().layout
-        return msgspec.structs.replace(self, layout=min(layout, 2) if self.candidates else layout, variant=0)
+        """With the newest layout, unless that gives the same arms as the first."""
+        newest = msgspec.structs.replace(self, layout=NEWEST_LAYOUT)
+        return newest if newest.design.is_shaken else msgspec.structs.replace(self, layout=1)
 
     @property
     def guard_us(self) -> int:

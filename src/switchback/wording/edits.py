@@ -75,7 +75,7 @@ def changes(old: Experiment, new: Experiment) -> Iterator[str]:
 
 def _fields(experiment: Experiment, other: Experiment) -> Iterator[tuple[str, str]]:
     fields = msgspec.structs.asdict(experiment)
-    del fields["ramp_block"], fields["layout"], fields["variant"], fields["screen"]  # No file has them.
+    del fields["ramp_block"], fields["layout"], fields["screen"]  # No file has them.
     yield "start", instant(fields.pop("start_us"))
     fields["duration_us"] = fields.pop("blocks") * experiment.block_us
     fields["clusters"] = {

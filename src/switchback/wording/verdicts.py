@@ -20,7 +20,6 @@ from switchback.analysis.report import (
 )
 from switchback.analysis.verdicts.amounts import amount, most_harm, size_of
 from switchback.analysis.verdicts.amounts import as_shown as as_shown
-from switchback.analysis.verdicts.direct_words import direct_change, tests_to_come
 from switchback.schedule.versions import ExperimentRecord
 from switchback.wording.format import count, label, number, signed
 
@@ -178,16 +177,6 @@ def about(results: Results) -> str:
     """What the file says of its purpose and its people, on one line."""
     parts = results.description, f"Owner: {results.owner}" * bool(results.owner), results.link
     return " · ".join(filter(None, parts))
-
-
-def direct_lines(results: Results) -> list[str]:
-    """The direct effect, and what is still being tested. Neither is repeated from the first line."""
-    if results.verdict == "withheld":
-        return []
-    lines = [tests_to_come(results)] * (results.verdict == "undecided")
-    if results.direct and (change := direct_change(results)) not in results.headline:
-        lines.insert(0, f"In the first hours and {change}. A launch can differ from that.")
-    return [line for line in lines if line and line not in results.headline]
 
 
 def doubts(results: Results) -> list[tuple[MetricResult, Check]]:

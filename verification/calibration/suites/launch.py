@@ -23,7 +23,6 @@ from verification.calibration.scoring import Answer
 from verification.calibration.world import Run, World
 
 DAYS = 14
-DIRECT_GAIN = 0.01
 DEPLOYS_A_DAY, OUTAGES, FEWER_RETRIES = 3, 4, 0.002
 NOISES = ("usual", "rough", "zoned", "releases")
 DECIDED = ("better", "worse", "harmful")
@@ -267,27 +266,6 @@ def soon(name: str, setting: Setting, most: float, hours: int) -> Case:
     return _case(f"soon/{name}", setting, partial(_score_soon, most), hours)
 
 
-def _first_hours(setting: Setting, hours: int, random: np.random.Generator) -> tuple[bool, bool]:
-    """Whether the direct effect is shown as a gain, and whether its interval holds the truth."""
-    direct = estimator.after(setting.draw(random), hours).direct
-    if not direct or direct.relative.low is None or direct.relative.high is None:
-        return False, True
-    return direct.relative.high < 0, direct.relative.low <= -DIRECT_GAIN <= direct.relative.high
-
-
-def _score_direct(least: float | None, runs: Sequence[tuple[bool, bool]]) -> list[Figure]:
-    return [
-        Figure("shown", share(shown for shown, _ in runs), least=least),
-        Figure("interval holds the truth", share(holds for _, holds in runs), least=0.94),
-    ]
-
-
-def direct(hours: int, least: float | None, **options: Any) -> Case:
-    setting = _gain(100 * DIRECT_GAIN, **options)
-    name = f"direct/{hours}h/{setting.label()}"
-    return Case(name, partial(_first_hours, setting, hours), partial(_score_direct, least))
-
-
 def _gain(percent: float, **options: Any) -> Setting:
     return Setting(partial(changes.plain, -percent / 100), **options)
 
@@ -332,10 +310,8 @@ CASES = [
     *(leak(name, groups=3, **fleet) for name in LEAKS for fleet in _FLEETS[::3]),
     *(misleading(name, False, groups=3, wrong_word=True) for name in MISLEADING if _is_shared(name)),
     *(sound(f"{size}%-gain", _gain(size, groups=3), least) for size, least in ((1, 0.72), (2, 0.88))),
-    direct(12, 0.95),
-    *(direct(24, None, **fleet) for fleet in (*_FLEETS[1:], {"clusters": 2})),
     sound("2%-gain", _gain(2), 0.85),
-    sound("1%-gain", _gain(1), 0.45),
+    sound("1%-gain", _gain(1), 0.55),
     sound("1%-gain", _gain(1, from_file=True), 0.55),
     sound("1%-gain", _gain(1, settles_within_us=_TWO_MINUTES_US), 0.8),
     *(sound("1%-gain", _gain(1, noise=kind), 0.55, False) for kind in NOISES),
@@ -345,5 +321,5 @@ CASES = [
     *(sound(f"{size}%-gain", _gain(size, **fleet), 0.85, False) for size in (1, 2) for fleet in _FLEETS[1:]),
     *(sound("steered", Setting(changes.steered_gain, 40, each, steered=True), 0.85) for each in _LENGTHS),
     *(soon("50%-regression", _gain(-50, clusters=4, lengths=each), 1, 2) for each in _LENGTHS),
-    *(soon("3%-gain", _gain(3, lengths=each), 7, 24) for each in _LENGTHS),
+    *(soon("3%-gain", _gain(3, lengths=each), 4, 24) for each in _LENGTHS),
 ]

@@ -32,12 +32,9 @@ class Company:
     acting: int
     hours_apart: int
     elsewhere: bool = False
-    by_design: bool = True
-    """Without it, all have the same variant, as when an edit has moved their starts together."""
 
     def label(self) -> str:
-        extras = "-elsewhere" * self.elsewhere + "-alike" * (not self.by_design)
-        return f"{self.acting}-of-{self.count}-{self.hours_apart}h-apart{extras}"
+        return f"{self.acting}-of-{self.count}-{self.hours_apart}h-apart" + "-elsewhere" * self.elsewhere
 
     def of(self, ours: Experiment) -> list[Experiment]:
         """They end with ours."""
@@ -67,13 +64,8 @@ def _effect(other: Experiment, random: np.random.Generator) -> Floats:
 
 
 def _trial(setting: Setting, company: Company, looks: int, random: np.random.Generator) -> list[str]:
-    ours = setting.experiment(random)
-    # Those that begin together may have been created in any order.
-    lots = [ours, *company.of(ours)]
-    lots = sorted((lots[at] for at in random.permutation(len(lots))), key=lambda each: each.start_us)
-    created = estimator.created_in_turn(lots) if company.by_design else lots
-    ours, *others = sorted(created, key=lambda each: (each.name != ours.name, each.name))
-    run = setting.draw(random, ours)
+    run = setting.draw(random)
+    ours, others = run.experiment, company.of(run.experiment)
     factors = np.ones(layout.by_minute(ours))
     for other in others[: company.acting]:
         factors *= 1 + _effect(other, random)[:, : factors.shape[1]]
@@ -90,8 +82,6 @@ _KINDS: dict[str, tuple[changes.Change, int, Callable[..., list[Figure]]]] = {
     "nothing": (partial(changes.plain, 0.0), LOOKS, partial(_score, "a verdict at any look", DECIDED, 0.05)),
     "autoscaler": (changes.shared_autoscaler, LOOKS, partial(_score, "shipped at any look", ["better"], 0.1)),
     "leak": (changes.sudden_leak, 1, partial(_score, "shipped at the end", ["better"], 0.1)),
-    "taken-back": (changes.taken_back, LOOKS, partial(_score, "shipped at any look", ["better"], 0.1)),
-    "2%-gain": (partial(changes.plain, -0.02), LOOKS, partial(_score, "right at any look", ["better"], None)),
     "3%-gain": (partial(changes.plain, -0.03), 1, partial(_score, "right at the end", ["better"], None)),
 }
 
@@ -102,10 +92,9 @@ def case(
     lengths: layout.Lengths = (60, 30),
     declared: bool = False,
     coin: Coin = DEFAULT_COIN,
-    clusters: int = 4,
 ) -> Case:
     change, looks, score = _KINDS[kind]
-    setting = Setting(change, clusters, lengths, coin=coin, settles_within_us=0 if declared else None)
+    setting = Setting(change, 4, lengths, coin=coin, settles_within_us=0 if declared else None)
     name = f"neighbours/{kind}/{company.label()}/{setting.label()}"
     return Case(name, partial(_trial, setting, company, looks), score)
 
@@ -120,6 +109,4 @@ CASES = [
     *(case(kind, Company(n, n, 0), declared=True) for kind in ("nothing", "3%-gain") for n in (1, 10)),
     *(case("nothing", Company(n, n, 0), coin="matched") for n in (0, 1, 10)),
     case("nothing", Company(0, 0, 0)),
-    *(case(kind, Company(n, n, 0), (20, 5), clusters=40) for kind in ("nothing", "2%-gain") for n in (1, 10)),
-    *(case(kind, Company(n, n, 0, by_design=False)) for kind in ("nothing", "taken-back") for n in (1, 10)),
 ]

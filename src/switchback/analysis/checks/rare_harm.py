@@ -1,17 +1,11 @@
 """Harm that comes once in days, like a stall, is in no data until it has come, however clear the gain.
 
-So no early look favours shipping before the first whole day by which treatment has run for over five days,
-and the round of the longest hold has ended. That is usually day 7 or 8. Harm that comes once in two days has
-then come in 92% of runs. A schedule with no opening waits until day 11, which gives seven days on treatment.
-Quiet times do not count towards those days.
+So no early look favours shipping before day 11. Treatment has then run for about seven days, in which harm
+that comes once in two has come in 97% of runs. Quiet times do not count towards those days.
 
 A shorter run that has reached its end cannot wait. Until its first stall, a treatment that stalls has the
 data of a sound one, so the first line says how rare a harm the run could have missed.
 """
-
-import math
-
-import numpy as np
 
 from switchback.analysis.inputs.table import ASSUMED_BLOCK_US, NO_ARM, Floats, Table, ratio
 from switchback.analysis.report import Check
@@ -19,11 +13,9 @@ from switchback.analysis.verdicts.lasting import MAIN_ASKING
 from switchback.schedule.assignment import DEFAULT_HOLD_US
 from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.holds import after_free
-from switchback.spans import length
 from switchback.wire.stamp import Arm
 
 WAIT_US = MAIN_ASKING * DEFAULT_HOLD_US
-TREATED_US = 123 * UNITS_US["h"]
 
 EXPECTED_EVENTS = 3
 """A run that should expect so many has none once in twenty."""
@@ -32,19 +24,7 @@ EXPECTED_EVENTS = 3
 def waited_blocks(table: Table) -> int:
     """Where the wait ends, if the run goes on as planned."""
     block_us, schedule = table.block_us or ASSUMED_BLOCK_US, table.schedule
-    if not table.rests_on_direct:
-        return after_free(schedule.quiet, 0, -(-WAIT_US // block_us) - 1) + 1
-    treated = np.full(2 * table.pairs + 4 * TREATED_US // block_us + length(schedule.quiet), 0.5)
-    for each in schedule.rounds:
-        if each.first_arm is not None:
-            arms = np.repeat([each.first_arm, 0.5, 1 - each.first_arm], (each.hold, each.gap, each.holds[1]))
-            treated[each.blocks] = arms[: len(treated[each.blocks])]
-    treated *= schedule.free_of(len(treated))
-    treated[: 2 * table.pairs] = _treated(table)
-    enough = 1 + int(np.searchsorted(treated.cumsum() * block_us, TREATED_US))
-    ended = next((each.blocks.stop for each in schedule.rounds if each.shorter_by), 0)
-    day = UNITS_US["d"] / block_us
-    return round(math.ceil(max(enough, ended) / day) * day)
+    return after_free(schedule.quiet, 0, -(-WAIT_US // block_us) - 1) + 1
 
 
 def _treated(table: Table) -> Floats:

@@ -35,7 +35,6 @@ class Answer:
     look: Look
     scale: float = 1.0
     beside: Beside = field(default_factory=Beside)
-    direct: Estimate | None = None
 
     @property
     def neighbours(self) -> tuple[str, ...]:
@@ -57,11 +56,7 @@ class Answer:
 
     @cached_property
     def interval(self) -> Interval:
-        return hull(self.likeliest, self.launch, self._if_only_jumps(), self._if_it_grows())
-
-    def _if_it_grows(self) -> Interval:
-        growing = self.settled and self.look.of_primary and self.settled.growing
-        return self._bound(self.with_minutes(growing)) if growing else Interval()
+        return hull(self.likeliest, self.launch, self._if_only_jumps())
 
     def _if_only_jumps(self) -> Interval:
         """The short blocks' answer, if jumps in the noise could be all that moved the effect away from it."""
@@ -184,8 +179,7 @@ class Answer:
         biases, launch = self.biases, self.biases.launch
         minutes = launch.minutes or NOTHING
         if settled := self.settled:
-            both = [settled.spikes.effect, settled.spikes.with_unseen]
-            both += [settled.stalls.with_unseen.less(-self.unseen_in_washouts)] if settled.stalls else []
+            both = settled.spikes.effect, settled.spikes.with_unseen
             return [self.with_minutes(each.plus(spikes)) for spikes in both for each in settled.allowed]
         if not biases.table.settles_in_washout:
             return []
@@ -198,10 +192,6 @@ class Answer:
             return []
         effect = self._plus(self.short, [shared, minutes])
         return [effect, *(effect.less(-self.scale * move) for move in biases.possible_moves)]
-
-    @property
-    def unseen_in_washouts(self) -> float:
-        return self.biases.launch.unseen_in_washouts * self.scale
 
     def with_minutes(self, effect: Estimate) -> Estimate:
         return self._plus(effect, [self.biases.launch.minutes or NOTHING])

@@ -155,12 +155,6 @@ class Contrast:
         left = values - effects * self.treated
         return np.asarray((left - _row_mean(left, self.seen * 1.0)) * self.seen)
 
-    def within_blocks(self, values: Floats) -> Floats:
-        """The differences, less what the clusters on other coins did in the same pair."""
-        differences = self.differences(values)
-        left = self.without_arms(values, differences)
-        return differences - self.signs * self._in_others(left[:, 0::2] - left[:, 1::2])
-
     def adjusted(self, values: Floats, edges: Edges | None = None) -> tuple[Floats, int]:
         """The differences less their predictable noise, and the degrees of freedom that this cost."""
         differences = self.differences(values)

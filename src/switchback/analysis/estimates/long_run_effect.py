@@ -14,14 +14,13 @@ import numpy as np
 
 from switchback.analysis.estimates.contrast import Contrast
 from switchback.analysis.estimates.fleet_series import FleetSeries
-from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate
+from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, norm
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.estimates.neighbour_terms import Candidate, acting_and_rival, no_surer_than
 from switchback.analysis.estimates.regression import Gaps, Regression
 from switchback.analysis.estimates.settling import Settled, Settling, daily_waves
 from switchback.analysis.estimates.shapes import WAITS, unsettled
 from switchback.analysis.estimates.spectrum import SeriesFit
-from switchback.analysis.estimates.spikes import UNSEEN_SOONER, Spikes
 from switchback.analysis.inputs.table import (
     ASSUMED_BLOCK_US,
     Flags,
@@ -146,17 +145,8 @@ class LongRunEffect:
     @cached_property
     def minutes(self) -> Estimate | None:
         """From the washouts that follow no flip."""
-        return self._minutes[0]
-
-    @property
-    def unseen_in_washouts(self) -> float:
-        """What more stalls like the largest in a washout would add. A run with no opening waits instead."""
-        return self._minutes[1] * self._table.rests_on_direct
-
-    @cached_property
-    def _minutes(self) -> tuple[Estimate | None, float]:
         if not self._table.washout_slices:
-            return NOTHING, 0.0
+            return NOTHING
         steps, weights, dropped = self._washouts
         treated = self._treated[:, 1:]
         on, off = (
@@ -168,15 +158,14 @@ class LongRunEffect:
         groups = np.arange(steps.shape[1]) // min(1 + steps.shape[1] // (4 * MIN_PAIRS), GROUPED_WASHOUTS)
         sizes = np.bincount(groups, np.abs(parts).sum(axis=0)) ** 2
         if np.count_nonzero(sizes) < MIN_PAIRS:
-            return None, 0.0
+            return None
         value = float((parts * steps).sum())
         left = steps - value * treated
         left -= ratio((left * weights).sum(axis=1, keepdims=True), weights.sum(axis=1, keepdims=True))
         df = max(float(sizes.sum() ** 2 / (sizes**2).sum()) - 1, 1.0)
-        events = Spikes(1.0 * np.bincount(groups, (parts * left).sum(axis=0)), more=UNSEEN_SOONER)
-        se = events.effect.se * math.sqrt((df + 1) / df)
+        se = norm(1.0 * np.bincount(groups, (parts * left).sum(axis=0))) * math.sqrt((df + 1) / df)
         alone, (names, beside_them) = Estimate(value, se, df), self.neighbours_in_washouts
-        return (no_surer_than(alone, beside_them) if names else alone).times(dropped), events.unseen * dropped
+        return (no_surer_than(alone, beside_them) if names else alone).times(dropped)
 
     @cached_property
     def fleet(self) -> FleetSeries:
@@ -193,7 +182,7 @@ class LongRunEffect:
         requests = (self._measure.confirmed + self._measure.excluded) * self._seen
         usual = ratio(requests.sum(axis=1), self._seen.sum(axis=1))
         load = ratio(requests.sum(axis=0), usual @ self._seen)
-        acts = any(abs(each.z) > SURELY_ACTS for each in (self._measure.effect, self._measure.direct) if each)
+        acts = abs(self._measure.effect.z) > SURELY_ACTS
         declared, may_ship = self._declared_us is not None, not self._table.longest_hold_left_us
         return Settling(
             self.fleet,
@@ -205,7 +194,6 @@ class LongRunEffect:
             may_ship,
             self._table.stage == "planned_end",
             self._table.neighbours,
-            self._table.rests_on_direct,
             self._schedule.grouped,
         )
 

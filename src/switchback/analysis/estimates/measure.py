@@ -85,25 +85,6 @@ class Measure:
         return self.contrast.estimate(*self._adjusted).at_least(max(least, self.least_error))
 
     @cached_property
-    def opening(self) -> "Measure | None":
-        """Of the first pairs, in which clusters ran opposite arms. None unless there are enough of them."""
-        if not (pairs := self.table.schedule.opening):
-            return None
-        opening = Measure(self.table.first(pairs), self.name, self.guardrails)
-        return opening if opening.enough else None
-
-    @cached_property
-    def direct(self) -> Estimate | None:
-        """The effect within a cluster and a block. Whatever moves all clusters at once is no part of it."""
-        if not (opening := self.opening):
-            return None
-        contrast = opening.contrast
-        least = float(opening.events.least_error(contrast.block_weights > 0))
-        return contrast.estimate(contrast.within_blocks(opening.values)).at_least(
-            max(least, opening.least_error)
-        )
-
-    @cached_property
     def events(self) -> Events:
         return Events(self.series, self.counts, self.kept, self.table.schedule.arms)
 

@@ -12,8 +12,6 @@ nothing. So the series says which count, in two ways:
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-import numpy as np
-
 from switchback.analysis.estimates.intervals import Estimate
 from switchback.analysis.estimates.shapes import early_shapes, late_shapes, stays
 from switchback.analysis.estimates.spectrum import SeriesFit
@@ -22,8 +20,6 @@ from switchback.analysis.inputs.table import Flags, Floats, Integers, Neighbour
 ACTING_ERROR = 0.002
 RIVAL_ERROR = 0.01
 """That one term of one neighbour is clear by chance."""
-ALIKE = 0.7
-"""A correlation. The data could seldom show that such a neighbour acts, however much it does."""
 ALWAYS_FITTED = 2
 """Of a neighbour that counts, so many of the first terms, clear or not: its arm and its slowest lag."""
 
@@ -56,13 +52,9 @@ def acting_and_rival(
     signal: Sequence[int],
     nuisances: Sequence[Floats],
     candidates: Sequence[Candidate],
-    untossed: bool = False,
     calm: Flags | None = None,
 ) -> tuple[Allowance, Allowance]:
-    """`own` are the terms of our own change, from its arm on. `signal` numbers those that are never noise.
-
-    If our holds are `untossed`, a neighbour whose arm is much like ours is taken to act.
-    """
+    """`own` are the terms of our own change, from its arm on. `signal` numbers those that are never noise."""
     if not candidates:
         return Allowance(), Allowance()
     terms, places = list(own), list[range]()
@@ -90,14 +82,7 @@ def acting_and_rival(
         names = dict.fromkeys(candidates[owner[each]].name for each in found)
         return Allowance(tuple(names), tuple(terms[each] for each in found))
 
-    alike = [
-        each
-        for place in places * untossed
-        if np.ptp(terms[place[0]]) and abs(np.corrcoef(own[0], terms[place[0]])[0, 1]) > ALIKE
-        for each in place[:ALWAYS_FITTED]
-    ]
-    known = [*range(len(own)), *alike]
-    acting = alike + clear(known, known, ACTING_ERROR, only_one=False)
+    acting = clear(range(len(own)), range(len(own)), ACTING_ERROR, only_one=False)
     rival = clear([0, *acting], [*signal, *acting], RIVAL_ERROR, only_one=True)
     return allowance(acting), allowance(rival)
 

@@ -42,8 +42,6 @@ CERTAIN = 4
 """Late harm rests on one hold, in which a release or an incident would look the same. So the effect without
 it stays an answer, up to this many standard errors. It always does until the flip back has shown whether the
 harm goes with treatment, and if nothing else shows that treatment acts."""
-GROWS_FOR = 14
-"""In times to settle. Harm that rises steadily has then reached its mean over a launch's first two weeks."""
 LOAD_ERROR, LOAD_SHIFT = 0.02, 0.01
 """Treatment moves the fleet's traffic if that is clear at this error, and by more than this share."""
 HARMONICS = 3
@@ -78,20 +76,10 @@ class Settled:
     """If a clear shape may be only jumps in the noise: the effect beside them."""
     with_neighbours: tuple[Estimate | None, ...] = ()
     """If there are any: the first answer, with the same shapes for each of them. None if that leaves none."""
-    wary: Estimate | None = None
-    """If it was asked for: the one answer that is not too hopeful, however an effect is taken back."""
-    stalls: Spikes | None = None
-    """With that: the `spikes` as a claim of a gain must count them."""
-    growing: Estimate | None = None
-    """With that, if the data leans towards late harm: the effect if that harm goes on growing."""
 
     @property
     def allowed(self) -> list[Estimate]:
         return [*self.answers, *self.leaning, *filter(None, [self.episode])]
-
-    @property
-    def warily_allowed(self) -> list[Estimate]:
-        return [self.wary, *self.allowed[len(self.answers) :]] if self.wary else self.allowed
 
 
 class Settling:
@@ -108,17 +96,15 @@ class Settling:
         may_ship: bool,
         final: bool,
         neighbours: Sequence[Neighbour] = (),
-        after_direct: bool = False,
         grouped: bool = False,
     ) -> None:
         """`horizon` and `day` are in blocks.
 
         If the user `declared` the horizon, late shapes only test that, and do not enter the answer. Unless
         the short blocks show that treatment `acts` at all, a shape may be only releases at the holds' flips.
-        Holds that come `after_direct` pairs give a `wary` answer, and their late harm never convicts.
-        Nor does that of `grouped` holds, where an incident on one side looks the same.
+        The late harm of `grouped` holds never convicts, since an incident on one side looks the same.
         """
-        self._after_direct, self._grouped = after_direct, grouped
+        self._grouped = grouped
         self._fleet, self._requests, self._acts = fleet, load, acts
         self._horizon, self._day, self._declared = horizon, day, declared
         self._late_share = 1.0 if may_ship else EARLY_SHARE
@@ -130,7 +116,7 @@ class Settling:
         signal = self._signal(range(len(self._early), len(self._early) + len(self._late)))
         nuisances = self._nuisances(values, q)
         theirs, free = self._candidates, self._fleet.free
-        return acting_and_rival(values, own, sorted(signal), nuisances, theirs, self._after_direct, free)
+        return acting_and_rival(values, own, sorted(signal), nuisances, theirs, free)
 
     def settled(
         self,
@@ -157,7 +143,7 @@ class Settling:
         sharp = [each for at, each in enumerate(terms) if at != early[-1]]
         free = None if fleet.free is None else fleet.free[:blocks]
         heights = spike_heights(values, [*sharp, *nuisances], 2 * max(round(self._horizon / 3), 2) + 1, free)
-        spikes = Spikes.of(heights, terms[_ARM], fleet.requests[:blocks], self._after_direct)
+        spikes = Spikes.of(heights, terms[_ARM], fleet.requests[:blocks])
         values = values - fleet.across_quiet(heights)
 
         signal = self._signal(lates)
@@ -176,10 +162,6 @@ class Settling:
         others = fit.sums_of_slopes([[*model, each] for each in early if each not in model], summed, flips)
         if not (steady and likeliest) or None in others:
             return None
-        wary = None
-        if self._after_direct:
-            hardest = fit.hardest_to_see(model, [each for each in early if each not in model])
-            wary = fit.sum_of_slopes([*model, *hardest], summed, flips)
         leaning = [
             fit.sum_of_slopes([*model, each], [_ARM, each])
             for each, _ in found
@@ -217,17 +199,7 @@ class Settling:
             if whole
             else None,
             tuple(with_neighbours),
-            wary,
-            Spikes.of_stalls(heights, terms[_ARM], fleet.requests[:blocks], worse) if wary else None,
-            self._growing(fit, on_time, lates[0]) if self._after_direct and found else None,
         )
-
-    def _growing(self, fit: SeriesFit, on_time: list[int], rise: int) -> Estimate | None:
-        further = (GROWS_FOR - 1) * self._horizon / (self._fleet.longest_stay - self._horizon) - 1
-        effect, slope = (fit.sum_of_slopes([*on_time, rise], each) for each in ([_ARM, rise], [rise]))
-        if not (effect and slope and further > 0):
-            return None
-        return Estimate(effect.value + further * slope.value, effect.se + further * slope.se, effect.df)
 
     def _at_the_flip_back(
         self, values: Floats, on_time: list[Floats], nuisances: list[Floats]
@@ -301,7 +273,7 @@ class Settling:
     @cached_property
     def _may_convict(self) -> bool:
         """The fleet has settled since a stay that was nearly the longest, or no later look will come."""
-        if self._after_direct or self._grouped:
+        if self._grouped:
             return False
         is_late = np.abs(self._late[-1]) > np.abs(self._late[-1]).max() / 2
         last = np.flatnonzero(is_late[:-1] & ~is_late[1:])

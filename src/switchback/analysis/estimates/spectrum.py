@@ -69,21 +69,6 @@ class SeriesFit:
         explained = ratio((left @ self._series) ** 2, squares * (squares > DISTINCT))
         return among[int(explained.argmax())] if explained.any() else None
 
-    def hardest_to_see(self, model: Sequence[int], among: Sequence[int]) -> list[int]:
-        """The terms whose mix, with no negative slope, best hides the first of the `model`.
-
-        Beside them, its slope is the least noisy one that no positive slope on any of `among` can lower.
-        """
-        from scipy.optimize import nnls  # Its import would slow every start of a server.
-
-        terms = self._terms[[model[0], *among]]
-        if model[1:]:
-            bases = orthonormal(self._terms[list(model[1:])])
-            terms = terms - terms @ bases.T @ bases
-        if not (distinct := np.flatnonzero((terms[1:] ** 2).sum(axis=1) > DISTINCT)).size:
-            return []
-        return [among[each] for each in distinct[nnls(terms[1:][distinct].T, -terms[0])[0] > 0]]
-
     def sums_of_slopes(
         self, models: Sequence[Sequence[int]], summed: Sequence[int], flips: Flags | None = None
     ) -> list[Estimate | None]:

@@ -23,46 +23,29 @@ MOST_BLOCKS = 0.05
 REFITS = 3
 UNSEEN = 3
 """Rare events may well be this many more than were counted, however few that was."""
-UNSEEN_SOONER = 4
-"""The same in a run that ships before day 11, and so has less of its error left for them."""
-SOME_TREATED = 0.01
 
 
 @dataclass(frozen=True)
 class Spikes:
     parts: Floats
     """What each adds to the effect."""
-    least_error: float = 0.0
-    more: int = UNSEEN
 
     @classmethod
-    def of(cls, heights: Floats, treated: Floats, requests: Floats, by_stay: bool = False) -> "Spikes":
-        """All are by block. With `by_stay`, those between two flips may all be one incident."""
+    def of(cls, heights: Floats, treated: Floats, requests: Floats) -> "Spikes":
+        """All are by block."""
         centred = treated - np.average(treated, weights=requests)
         parts = heights * ratio(requests * centred, requests @ centred**2)
-        stays = np.cumsum(np.diff(treated > 0.5, prepend=False))
-        events, by_flip = (1.0 * np.bincount(each, parts) for each in (np.cumsum(heights == 0), stays))
-        return cls(events, norm(by_flip) * by_stay)
-
-    @classmethod
-    def of_stalls(cls, heights: Floats, treated: Floats, requests: Floats, worse: int) -> "Spikes":
-        """Only the harmful ones, so that no dip cancels one. If some clusters had treatment, they are its."""
-        heights, on = heights * (worse * heights > 0), treated > SOME_TREATED
-        shares = ratio(requests * on, requests @ treated) - ratio(requests * ~on, requests @ (1 - treated))
-        return cls(1.0 * np.bincount(np.cumsum(heights == 0), heights * shares), more=UNSEEN_SOONER)
+        return cls(np.asarray(np.bincount(np.cumsum(heights == 0), parts), np.float64))
 
     @property
     def effect(self) -> Estimate:
-        return Estimate(float(self.parts.sum()), max(norm(self.parts), self.least_error), math.inf)
-
-    @property
-    def unseen(self) -> float:
-        """What more like the largest would add, as far as the other arm had none so large."""
-        return self.more * float(self.parts.max(initial=0) + self.parts.min(initial=0))
+        return Estimate(float(self.parts.sum()), norm(self.parts), math.inf)
 
     @property
     def with_unseen(self) -> Estimate:
-        return self.effect.less(-self.unseen)
+        """With more like the largest, as far as the other arm had none so large."""
+        lead = float(self.parts.max(initial=0) + self.parts.min(initial=0))
+        return self.effect.less(-UNSEEN * lead)
 
     def against(self, side: float) -> Estimate:
         """The same for a claim that the effect has this sign. Spikes can cancel, but they never help it."""

@@ -29,7 +29,6 @@ from switchback.analysis.inputs.table import (
     ratio,
 )
 from switchback.errors import InputError
-from switchback.schedule.assignment import MIN_OPENING_PAIRS
 
 MIN_HOLD = 4
 MAX_LAG = 200
@@ -77,7 +76,6 @@ def infer_design(arms: Arms, starts: tuple[int, ...] = (0,)) -> tuple[Schedule, 
             schedule = Schedule(
                 _filled(part, rounds, together), matches[:, None] * ~together.repeat(2), True, rounds
             )
-            schedule = replace(schedule, opening=_opening(schedule))
             if enough:
                 patterns = _patterns_in_pairs(part, schedule.short, matches, together)
                 schedule = replace(schedule, pattern=_unless_refused(patterns))
@@ -96,12 +94,6 @@ def infer_design(arms: Arms, starts: tuple[int, ...] = (0,)) -> tuple[Schedule, 
         )
         schedule = replace(schedule, pattern=_unless_refused(patterns))
     return schedule, blocks
-
-
-def _opening(schedule: Schedule) -> int:
-    """The first pairs, if they alone ran clusters on opposite arms, and holds came after them."""
-    pairs = int((schedule.together.cumsum() == 0).sum())
-    return pairs * (pairs >= MIN_OPENING_PAIRS and bool(schedule.rounds and schedule.together[pairs:].all()))
 
 
 def _refusal(problem: str) -> InputError:
@@ -236,12 +228,8 @@ def _fleet_rounds(arms: Arms) -> tuple[Round, ...] | None:
                 Round(middle - holds[middle], holds[middle])
                 for middle in sorted(holds, key=holds.__getitem__)
             ]
-            # The default schedule's longest hold is on treatment, and follows an opening or other rounds.
-            if (
-                (rounds or flipping[: start // 2].sum() >= 2 * MIN_OPENING_PAIRS - 2)
-                and signs[start] > 0
-                and stop - start > end - stop
-            ):
+            # The default schedule's longest hold is on treatment, and follows rounds that were tossed.
+            if rounds and signs[start] > 0 and stop - start > end - stop:
                 tried.append(Round(start, stop - start, 2 * stop - start - end))
         elif spans or flipping[start // 2 :].any():
             tried = [Round(-stop, stop)] * (not start)

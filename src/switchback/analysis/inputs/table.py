@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from switchback.analysis.report import MIN_PAIRS
-from switchback.schedule.assignment import DEFAULT_HOLD_US, SHORTEST_RUN, Design, arms, on_fleet_toss
+from switchback.schedule.assignment import DEFAULT_HOLD_US, Design, arms, on_fleet_toss
 from switchback.schedule.experiment import MINUTE_US, Metric
 from switchback.spans import Spans, union
 
@@ -42,8 +42,6 @@ class Round:
     hold: int
     shorter_by: int = 0
     """Its second hold, than its first."""
-    first_arm: int | None = None
-    """If it is known before it begins."""
     gap: int = 0
     """The blocks between its holds, of which some are quiet."""
 
@@ -69,8 +67,6 @@ class Schedule:
     """For a file: what makes its arms look as if no coin decided them, though a rare run of luck could."""
     sides: Arms | None = None
     """By cluster and block, if the fleet ran as two halves on opposite arms: 1 for one, -1 for the other."""
-    opening: int = 0
-    """So many first pairs run clusters on opposite arms, for the direct effect. Some may be to come."""
     grouped: bool = False
     """The halves are the user's groups. The pairs that they ran together only test that word."""
     quiet: Spans = ()
@@ -96,14 +92,12 @@ class Schedule:
                     each.start - blocks.start,
                     each.hold,
                     each.hold - each.second_hold,
-                    design.first_arm(each),
                     each.gap,
                 )
                 for each in rounds
             ),
             sides=np.broadcast_to(sides[:, None], grid.shape) if design.second_half else None,
             grouped=bool(design.groups),
-            opening=design.opening_pairs * (blocks.start == design.ramp_block),
             quiet=quiet,
         )
 
@@ -128,8 +122,8 @@ class Schedule:
     @cached_property
     def only_together(self) -> bool:
         """Whether so many short pairs were run together that they alone give the effect."""
-        pairs = np.asarray(self.short.any(axis=0))
-        enough = max(MIN_PAIRS, MOST_PAIRS * pairs[self.opening :].sum())
+        pairs = self.short.any(axis=0)
+        enough = max(MIN_PAIRS, MOST_PAIRS * pairs.sum())
         return self.paired and not self.grouped and (pairs & self.together).sum() >= enough
 
     @cached_property
@@ -351,8 +345,6 @@ class Table:
     settles_within_us: int | None = None
     """The user's word that a flip has had all its effect after this long."""
     planned_pairs: int | None = None
-    first_planned_pairs: int | None = None
-    """The same before any numbers could be seen, and so before any halt or later edit."""
     neighbours: tuple[Neighbour, ...] = ()
     unhealed: tuple[str, ...] = ()
     """Each harm that began under treatment and outlasted its suspension, as a clause."""
@@ -370,18 +362,6 @@ class Table:
         """A run that was extended goes on past its planned end."""
         goes_on = self.stage == "running" or self.pairs < (self.planned_pairs or 0)
         return goes_on and not self.halted
-
-    @property
-    def blind_pairs(self) -> int:
-        """The length over which the run spends its error."""
-        return self.first_planned_pairs or self.planned_pairs or self.pairs
-
-    @property
-    def rests_on_direct(self) -> bool:
-        """Its holds need only show that the direct effect lasts. See `verdicts.lasting`."""
-        length_us = 2 * (self.blind_pairs + 1) * (self.block_us or ASSUMED_BLOCK_US)
-        has_time = length_us >= SHORTEST_RUN * DEFAULT_HOLD_US
-        return bool(self.schedule.opening) and self.settles_within_us is None and has_time
 
     @property
     def doubt(self) -> Literal["suspect", "failed"]:

@@ -18,7 +18,7 @@ from switchback.analysis.inputs.table import Floats, ratio
 from switchback.analysis.plans.rehearsal import TARGET_POWER, Past, Rehearsal
 from switchback.errors import InputError
 from switchback.schedule import quiet
-from switchback.schedule.assignment import DEFAULT_HOLD_US, ROTATION, Coin, Design
+from switchback.schedule.assignment import DEFAULT_HOLD_US, NEWEST_LAYOUT, ROTATION, Coin, Design
 from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.experiment import DEFAULT_COIN
 from switchback.schedule.holds import after_free
@@ -260,4 +260,5 @@ class _Planner:
                 question.quiet, question.start_us, question.block_us, question.washout_us, 2 * pairs
             ),
             groups={str(at): tuple(map(str, rows)) for at, rows in enumerate(question.groups)},
-        ).newly_laid_out()
+            layout=NEWEST_LAYOUT,
+        )

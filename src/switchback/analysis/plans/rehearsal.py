@@ -17,7 +17,6 @@ from switchback.analysis.checks.data_loss import DataLoss
 from switchback.analysis.estimates.intervals import MIN_PAIRS
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Floats, Integers, Schedule, Series, Table, ratio
-from switchback.analysis.verdicts.after_opening import DIRECT_CLEAR
 from switchback.analysis.verdicts.decision import analyze
 from switchback.errors import InputError
 from switchback.schedule.assignment import Design
@@ -119,17 +118,12 @@ class Past:
     def rehearse(self, planned: Design) -> Rehearsal:
         self._check_covers_holds(planned)
         design = self._coarser(planned)
-        longest = max(LONGEST_BLOCKS, LONGEST_HOLDS * _usual_hold(design))
+        longest = max(LONGEST_BLOCKS, LONGEST_HOLDS * design.hold_blocks)
         blocks = min(design.blocks, after_free(design.quiet, 0, longest))
         fleet = merged = _Fleet(replace(design, blocks=blocks), self._counts, self._sums)
         ends_as_one = design.coin == "staged" and not design.groups and blocks >= 2 * RAMP_FORGOTTEN_PAIRS
         if design.coin == "fleet" or ends_as_one:
-            # An opening needs two. They have the same noise, so their direct effect is always clear.
-            copies = 2 if design.direct_pairs else 1
-            alike = replace(fleet.design, weights={str(each): 1.0 for each in range(copies)})
-            merged = _Fleet(
-                alike, *(each.repeat(copies, 0) / copies for each in _as_one(fleet.counts, fleet.sums))
-            )
+            merged = _Fleet(replace(fleet.design, weights={"0": 1.0}), *_as_one(fleet.counts, fleet.sums))
         ends, confirmed = np.full((RUNS, 2), np.inf), 0
         for seed in range(RUNS):
             row = analyze(self._run(merged, seed)).metrics[0]
@@ -137,27 +131,24 @@ class Past:
             if row.low is not None and row.high is not None and row.verdict != "withheld":
                 tops = row.high, -row.low
                 if row.lasting.low is not None and row.lasting.high is not None:
-                    clear = self._direct_ends(fleet, seed)
-                    lasts = max(row.lasting.high, clear[0]), max(-row.lasting.low, clear[1])
-                    tops = min(row.high, lasts[0]), min(-row.low, lasts[1])
+                    tops = min(row.high, row.lasting.high), min(-row.low, -row.lasting.low)
                 least, effect = self._least_beside_gaps(fleet, seed), row.effect or 0.0
                 ends[seed] = max(tops[0], least + effect), max(tops[1], least - effect)
         if not np.isfinite(ends).any():
             raise InputError("The history has too many gaps to plan from. Give history with fewer of them.")
         short_run_only = confirmed < RUNS / 2
         by_holds = not (short_run_only or design.settles_in_washout)
-        scales = self._misjudgements(_usual_hold(planned) if by_holds else 0) * math.sqrt(
+        scales = self._misjudgements(planned.hold_blocks if by_holds else 0) * math.sqrt(
             (blocks - length(common(design.quiet, ((0, blocks),)))) / (planned.blocks - length(planned.quiet))
         )
         return Rehearsal(np.outer(ends, scales).ravel(), short_run_only, self._no_mishap())
 
-    def _run(self, fleet: _Fleet, seed: int, pairs: int | None = None) -> Table:
-        """With `pairs`, only so many of its first."""
+    def _run(self, fleet: _Fleet, seed: int) -> Table:
         design = fleet.design
-        taken = self._draw(design.blocks // 2, np.random.default_rng(seed))[: pairs and 2 * pairs]
+        taken = self._draw(design.blocks // 2, np.random.default_rng(seed))
         return Table(
             clusters=tuple(design.weights),
-            schedule=Schedule.of(replace(design, seed=seed), range(len(taken))),
+            schedule=Schedule.of(replace(design, seed=seed)),
             washout_slices=self._washout_slices,
             primary="metric",
             series={"metric": Series(fleet.counts[:, taken], fleet.sums[:, taken], Metric("lower"))},
@@ -165,14 +156,6 @@ class Past:
             washout_us=design.washout_us,
             settles_within_us=design.settles_within_us,
         ).without_quiet()
-
-    def _direct_ends(self, fleet: _Fleet, seed: int) -> tuple[float, float]:
-        """The least fall and the least rise that the opening would show clearly, with every cluster in it."""
-        if not (pairs := fleet.design.opening_pairs):
-            return -math.inf, -math.inf
-        if not (direct := Measure(self._run(fleet, seed, pairs), "metric").direct):
-            return math.inf, math.inf
-        return direct.reach(DIRECT_CLEAR) + direct.value, direct.reach(DIRECT_CLEAR) - direct.value
 
     def _least_beside_gaps(self, fleet: _Fleet, seed: int) -> float:
         """The smallest estimate that empty blocks leave standing, which no run without an effect shows.
@@ -187,7 +170,7 @@ class Past:
 
     def _check_covers_holds(self, design: Design) -> None:
         """Stretches that are shorter than a hold would average away the very noise that holds meet."""
-        blocks, needed = 2 * self.pairs, STRETCHES * _usual_hold(design)
+        blocks, needed = 2 * self.pairs, STRETCHES * design.hold_blocks
         if blocks < needed and not design.settles_in_washout:
             raise InputError(
                 f"A history of {format_duration(blocks * design.block_us)} cannot show how the metric "
@@ -233,11 +216,6 @@ class Past:
         whole = round(self.pairs // step * step)
         taken = (starts.astype(np.int64)[:, None] + np.arange(stretch)).ravel()[:pairs] % whole
         return np.asarray((2 * taken[:, None] + np.arange(2)).ravel())
-
-
-def _usual_hold(design: Design) -> int:
-    """As the time over which the noise must be known. Longer holds after an opening meet no slower noise."""
-    return replace(design, layout=min(design.layout, 2)).hold_blocks
 
 
 def _with_the_last_cut(

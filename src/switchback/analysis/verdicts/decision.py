@@ -11,7 +11,6 @@ from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import ABANDONED, Table
 from switchback.analysis.report import ALL_LEFT_OUT, ALL_QUIET, SHIPPABLE, MetricResult, Results
 from switchback.analysis.verdicts.checklist import OF_STATUS, PASSED, Case, could_not_see, decide
-from switchback.analysis.verdicts.direct import direct_effect, still_testing
 from switchback.analysis.verdicts.forecast import needed_pairs, remedy_for, waiting_steps
 from switchback.analysis.verdicts.guardrails import as_guardrail, conclude
 from switchback.analysis.verdicts.losses import unless_explained
@@ -106,8 +105,6 @@ def case_of(table: Table, of_file: bool = False) -> Case:
         needed_us=needed * 2 * table.block_us if needed and table.block_us else None,
         covers_us=covers_us,
         longest_hold_left_us=table.longest_hold_left_us,
-        direct=direct_effect(measure),
-        still_testing=still_testing(table),
         metrics=(primary, *guardrails),
     )
     case = Case(results, conclusion, {})

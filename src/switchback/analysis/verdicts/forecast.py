@@ -37,8 +37,6 @@ def needed_pairs(measure: Measure, row: MetricResult) -> int | None:
     look, unit = Look(final=table.stage == "planned_end"), Estimate(0.0, 1.0, measure.effect.df)
     error = _reach(row.likeliest, side) / (look.interval(unit).high or math.inf)
     launch_error = _reach(row.launch, side) / (look.bound(unit).high or math.inf)
-    if lasts := row.lasting_error if not outwards else None:
-        error, launch_error = 0.0, lasts
     if (largest := max(POWER_Z * error, LAUNCH_POWER_Z * launch_error)) >= 1000 * distance:
         return None
     at_an_end = max(math.ceil(pairs * (largest / distance) ** 2) - pairs, 1)
@@ -52,12 +50,9 @@ def needed_pairs(measure: Measure, row: MetricResult) -> int | None:
         reaches = error * (early.reach(then) + _LUCK), launch_error * ((early.bound(then).high or 0) + _LUCK)
         return max(reaches) <= distance * math.sqrt(growth)
 
+    early = bisect_left(range(100 * (pairs + at_an_end)), True, lo=1, key=is_enough)
     left = (table.planned_pairs or 0) - pairs
     has_its_end = table.stage == "running" and at_an_end <= left
-    early = bisect_left(range(100 * (pairs + at_an_end)), True, lo=1, key=is_enough)
-    if lasts and table.stage == "running":
-        # Its end has a fair chance even of an effect that would need twice as long to be sure.
-        return max(min(at_an_end, left) if at_an_end <= pairs + 2 * left else early, pairs_to_wait(table))
     return max(min(early, left) if has_its_end else early, pairs_to_wait(table))
 
 

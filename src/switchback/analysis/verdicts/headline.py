@@ -15,7 +15,6 @@ from switchback.analysis.report import (
 )
 from switchback.analysis.verdicts.amounts import amount as amount
 from switchback.analysis.verdicts.amounts import as_shown, from_to, most_harm, size_of
-from switchback.analysis.verdicts.direct_words import direct_change, tests_to_come
 from switchback.analysis.verdicts.rule import harm
 from switchback.schedule.durations import format_duration
 
@@ -61,9 +60,6 @@ def headline_of(results: Results, cause: str, remedy: str) -> str:
             action = KEEP_RUNNING if results.running else "Do not ship on this evidence."
             if results.pairs and not primary.count and not {ALL_LEFT_OUT, ALL_QUIET} & {*primary.reasons}:
                 action = FIX_RECORDING
-            if _direct_says_most(results, cause):
-                found = f"{direct_change(results)}, but a launch could differ"
-                return f"{action} The verdict is undecided: {found}. {tests_to_come(results)}"
             return f"{action} The verdict is undecided: {_open_question(results, cause)}. {remedy}".strip()
     worse = " and ".join(change_of(row) for row in results.metrics[1:] if row.verdict == "worse")
     though = worse and f", though it {worse}"
@@ -77,17 +73,6 @@ def headline_of(results: Results, cause: str, remedy: str) -> str:
         return f"{wait} Treatment is better so far: it {change_of(primary)}{though}. {_reach(results)}"
     action = f"{SHIP} if you accept that it {worse}." if worse else f"{SHIP}."
     return f"{action} Treatment is better: it {change_of(primary)}. {_reach(results)}"
-
-
-def _direct_says_most(results: Results, cause: str) -> bool:
-    """Nothing but time stands in the way, and the fleet's own flips do not clearly contradict it."""
-    direct, row = results.direct, results.metrics[0]
-    if not (direct and direct.effect and results.still_testing):
-        return False
-    contradicted = (row.likeliest.low or 0) > 0 > direct.effect or (
-        row.likeliest.high or 0
-    ) < 0 < direct.effect
-    return not contradicted and cause in ("", *(_CAUSES[name] for name in ("launch", "rare_harm")))
 
 
 def _reach(results: Results) -> str:

@@ -3,8 +3,6 @@
 Flips measure the short run precisely, so the holds need only choose between two stories: that effect lasts,
 or a launch takes all of it back. They are asked on fixed days, so that looking more often adds no error. What
 one day has shown then stands until some answer crosses zero, or the effect is no longer clear.
-
-A run whose opening has measured the direct effect has the rule in `after_opening` instead.
 """
 
 import math
@@ -43,19 +41,8 @@ def lasting_range(holds: Holds, biased: Biased, final: bool, declared: bool) -> 
     An effect that is larger by the same amount everywhere moves both ends by that much, which `plan` uses.
     If the time to settle is `declared`, the user vouches that no harm takes longer to come.
     """
-    return as_range(*(_lead(holds, biased, final, declared, side) for side in (1, -1)))
-
-
-def as_range(rise: float, fall: float) -> Interval:
-    """From the leads of the two claims."""
+    rise, fall = (_lead(holds, biased, final, declared, side) for side in (1, -1))
     return Interval(None, *(end if math.isfinite(end) else None for end in (rise, -fall)))
-
-
-def steady_lead(settled: Settled, biased: Biased, clear: float, side: int) -> float:
-    """By how much the short-run effect is `clear`."""
-    steady, spikes = biased(settled.steady, side), settled.spikes.against(side)
-    errors = (biased(each.plus(spikes), side).se for each in settled.answers)
-    return side * steady.value - steady.reach(clear + steady.se / max(steady.se, *errors))
 
 
 def clear_range(beside_all: Estimate) -> Interval:
@@ -80,8 +67,10 @@ def _lead(holds: Holds, biased: Biased, final: bool, declared: bool, side: int) 
         return [biased(each.plus(spikes), side) for each in settled.allowed]
 
     def lead_in(settled: Settled, clear: float, odds: float, error: float = 0.5) -> float:
-        leads = [steady_lead(settled, biased, clear, side)]
-        for each in answers(settled):
+        steady, found = biased(settled.steady, side), answers(settled)
+        correlation = steady.se / max(steady.se, *(each.se for each in found[: len(settled.answers)]))
+        leads = [side * steady.value - steady.reach(clear + correlation)]
+        for each in found:
             needed = math.sqrt(each.less(settled.steady.value).z ** 2 + 2 * math.log(odds))
             leads.append(side * each.value - max(each.reach(needed), each.half_width(2 * error)))
         return min(leads)
@@ -92,7 +81,7 @@ def _lead(holds: Holds, biased: Biased, final: bool, declared: bool, side: int) 
     standing = min(
         side * each.value for each in (now.steady.less(side * now.steady.reach(CLEAR)), *answers(now))
     )
-    for asked in sorted(times_asked(length), key=_odds):
+    for asked in sorted(_times_asked(length), key=_odds):
         if lead > 0 or standing <= 0:
             break
         if then := holds.after(round(asked * holds.horizon)):
@@ -104,7 +93,7 @@ def _odds(asked: int) -> float:
     return MOST_ODDS if asked < MAIN_ASKING else min(MAIN_ODDS * (asked / MAIN_ASKING) ** LATER, MOST_ODDS)
 
 
-def times_asked(length: float) -> Iterator[int]:
+def _times_asked(length: float) -> Iterator[int]:
     asked = FIRST_ASKED
     while asked <= length * (1 + 1e-9):
         yield asked

@@ -28,7 +28,6 @@ from switchback.analysis.estimates.quantiles import (
     value_step,
 )
 from switchback.analysis.report import SHIPPABLE, Check, Interval, MetricResult
-from switchback.analysis.verdicts import after_opening
 from switchback.analysis.verdicts.checklist import OF_STATUS, ruled
 from switchback.analysis.verdicts.guardrails import CLEARED
 from switchback.analysis.verdicts.headline import amount
@@ -92,12 +91,7 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
     # If the effect moves, its steady fit is no short-run effect, and may rest on a few flips of holds.
     table = measure.table
     is_clear = not answer.from_holds or abs(answer.short.z) > CLEAR or table.schedule.sides is not None
-    if not (answer.holds and answer.look.of_primary and launch.low is not None):
-        return row
-    if table.rests_on_direct:
-        lasting = after_opening.lasting_range(answer, answer.holds, biased, is_clear)
-        return replace(row, lasting=lasting, lasting_error=answer.holds.now.warily_allowed[0].se)
-    if not is_clear:
+    if not (answer.holds and answer.look.of_primary and launch.low is not None and is_clear):
         return row
     declared = table.settles_within_us is not None
     holds = filter(None, (answer.holds, *answer.beside.with_rival))
@@ -244,13 +238,12 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
         )
     scale = abs(found.control / measure.control) if found.control_error and measure.clear_of_zero else 1.0
     of_mean, histograms = trust.biases, measure.series.histograms
-    direct = short_quantile(measure.opening, q, look) if measure.opening and look.of_primary else None
 
     def answer_from_holds(with_incidents: bool) -> Answer:
         phases = of_mean.launch.phases
         by_block = quantile_by_block(histograms, q, measure.table.schedule, phases, with_incidents)
         holds, beside = (None, Beside()) if by_block is None else of_mean.launch.holds_of(by_block, q)
-        return Answer(of_mean, found.estimate, holds, look, scale, beside, direct and direct.estimate)
+        return Answer(of_mean, found.estimate, holds, look, scale, beside)
 
     answer = answer_from_holds(with_incidents=False)
     blank = replace(row, control=found.control, control_error=found.control_error)

@@ -21,7 +21,7 @@ def mean_result(
 ) -> tuple[MetricResult, Trust]:
     """The trust leaves out the evidence for a launch, since each statistic needs its own."""
     biases = Biases(measure)
-    answer = Answer(biases, measure.effect, biases.holds, look, beside=biases.beside, direct=measure.direct)
+    answer = Answer(biases, measure.effect, biases.holds, look, beside=biases.beside)
     row = replace(
         row, control=measure.control, control_error=measure.control_error(look), ceiling=measure.ceiling
     )
@@ -51,13 +51,12 @@ def _check_tosses(measure: Measure) -> list[Check]:
 def _with_earlier_regression(measure: Measure, row: MetricResult) -> MetricResult:
     """The intervals of all early looks hold at once, so a large regression that one has proved stays proved.
 
-    A later interval can be the wider one only at first, when the opening's pairs drop out of it.
+    A later interval can be the wider one only at first, when the ramp's pairs drop out of it.
     """
     table, effect = measure.table, measure.effect.value
     seems = is_large_regression(replace(row, short_blocks=Interval(effect, effect, effect)))
     if seems and not is_large_regression(row) and not measure.guardrails:
-        most = max(MIN_UNCONFOUNDED_PAIRS, table.schedule.opening + MIN_PAIRS)
-        for pairs in range(MIN_PAIRS, min(table.pairs, most))[-MIN_UNCONFOUNDED_PAIRS:]:
+        for pairs in range(MIN_PAIRS, min(table.pairs, MIN_UNCONFOUNDED_PAIRS)):
             then = Measure(table.first(pairs), measure.name)
             if then.enough and not order_is_confounded(then):
                 earlier = replace(row, short_blocks=Look(final=False).interval(then.effect))

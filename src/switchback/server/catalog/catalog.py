@@ -325,17 +325,14 @@ class Catalog:
         author: str = "",
         request: str = "",
         webhook: str = "",
-        kept_apart: Callable[[Experiment, Collection[ExperimentRecord]], Experiment] = lambda new, _: new,
     ) -> Change:
-        """`kept_apart` chooses its variant. That takes numpy, which a door must not load with this module."""
         rules.check(experiment)
         await self._check_readable_by_all(experiment)
         experiment = await self._completed(experiment)
 
         def decide(now_us: int) -> tuple[dict[str, bytes], Change]:
             self._check_usable(experiment.name)
-            apart = kept_apart(experiment, () if experiment.name in self.records else self.records.values())
-            record, change = changes.create(self.records, apart, now_us, author, request)
+            record, change = changes.create(self.records, experiment, now_us, author, request)
             if experiment.name not in self.records:
                 record = msgspec.structs.replace(record, webhook=webhook)
             elif webhook != record.webhook and not change.changed:
@@ -740,16 +737,10 @@ def rollback_puts(rollback: Rollback) -> dict[str, bytes]:
 def _laid_out(experiment: Experiment, stored: Experiment | None, is_upgraded: bool) -> Experiment:
     """One that has holds keeps their layout. Any other gets the newest that every server can read."""
     if stored and stored.tossing == experiment.tossing:
-        kept = msgspec.structs.replace(
-            experiment, layout=stored.layout, variant=stored.variant, ramp_block=stored.ramp_block
-        )
+        kept = msgspec.structs.replace(experiment, layout=stored.layout, ramp_block=stored.ramp_block)
         if stored.design.hold_blocks or kept.design == stored.design:
             return kept
-    return (
-        experiment.newly_laid_out()
-        if is_upgraded
-        else msgspec.structs.replace(experiment, layout=1, variant=0)
-    )
+    return experiment.newly_laid_out() if is_upgraded else msgspec.structs.replace(experiment, layout=1)
 
 
 def _upgrade_first(field: str, why: str, earlier: Sequence[str]) -> InputError:

@@ -8,7 +8,6 @@ from typing import Annotated, Any
 import msgspec
 from aiohttp import web
 
-from switchback.analysis.plans.apart import kept_apart
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule import changes, rules, webhooks
 from switchback.schedule.assignment import Coin
@@ -150,9 +149,7 @@ def routes(
                 experiment = submitted(request, body)  # The forecast took some time.
             elif catch_up:
                 await catch_up(experiment.start_us)
-        change = await catalog.create(
-            experiment, caller(request).id, body.request, body.webhook or "", kept_apart
-        )
+        change = await catalog.create(experiment, caller(request).id, body.request, body.webhook or "")
         return msgspec.structs.replace(change, disk=found)
 
     async def edit(request: web.Request, body: Submission) -> Change:
