@@ -1,5 +1,7 @@
 # Launching a winner
 
+*This feature was taken out before it was released. [The choice of a base](choice-of-base.md) says why, and how to bring it back.*
+
 ## The problem
 
 After "Ship it" a user had to halt, which put everything back on control, and then deploy by hand. A first `launch` was built and deleted before any release.
@@ -79,7 +81,7 @@ These are tuning seeds, 200 to 300 for each sound case and 80 to 100 for each le
 | The same, with a look at every hour and not every eighth, on 4 clusters after 14 days | 1.2% of 250 | | | |
 | 11; 1.25; 16 | 0% to 0.6% | 94% | 71% | 98% |
 | The same from the launch's start, with 3 added for a past with no deaths | 0.5% to 2.5% | 89% to 97% | 71% | 100% |
-| **24 hours or 16 separate occasions, and the 3 only with those occasions** | See [the method](../docs/method.md#the-guards-of-a-launch) | | | |
+| **24 hours or 16 separate occasions, and the 3 only with those occasions** | See the method | | | |
 
 The first of those three passed in simulation, and then missed on real servers: twelve Go processes in stages died 67 times, and the launch stayed on. The first stage's deaths
 were in the last stage's past, steps grew with the whole history, and 80 blocks of past cannot give much evidence. With the last row it was taken back after 18 deaths.

@@ -43,7 +43,6 @@ LONGEST = (
     "tests/agent/test_crashes.py::test_the_manual_s_first_recipe",
     "tests/agent/series/test_second_names.py",
     "tests/fleet/test_demo.py",
-    "tests/schedule/test_launch_live.py",
     "tests/server/test_split_live.py::test_every_command",
 )
 """Those that take about a minute or more, in the order of their start. `make pytest` prints the slowest."""

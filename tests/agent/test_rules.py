@@ -327,23 +327,3 @@ def test_a_restart_explains_the_first_value_after_it_however_late_that_comes(
     for reading in starting, starting, *(Reading({"pool": value}) for value in then):
         action = world.choose(reading._replace(instance=instance), want(TREATMENT))
     assert bool(world.state.rolled_back) == is_rollback == (action is not Action.APPLY)
-
-
-@pytest.mark.parametrize("unreadable", [False, True])
-def test_a_launch_that_is_handed_over_is_left_alone_and_never_restored(unreadable):
-    (world := World()).run(10, TREATMENT)
-    observed = TargetError("no answer") if unreadable else world.read()
-    step = choose(world.state, Wanted(frozenset(["pool"]), defaults={"pool": TREATMENT}), observed, 10 * S, 0)
-    assert step.action is Action.WAIT and not step.state.pending
-    world.state = step.state
-    world.run(100)
-    assert [value for _, value in world.writes] == [TREATMENT] and not world.troubles
-
-
-def test_a_handover_cancels_no_restore_of_the_next_experiment():
-    (world := World()).run(10, TREATMENT)
-    for wanted in (
-        Wanted(frozenset(["pool"]), defaults={"pool": CONTROL}),
-        Wanted(frozenset(["pool"]), (want(TREATMENT),), defaults={"pool": FOREIGN}),
-    ):
-        assert choose(world.state, wanted, world.read(), 10 * S, 0).state.pending.control == {"pool": CONTROL}

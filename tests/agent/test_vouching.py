@@ -63,7 +63,7 @@ class Driven:
 
     def __init__(self, pool, last, folder=PendingRestore(), is_shared=False):  # noqa: B008
         self.pool, self.grant = pool, SimpleNamespace(name_is_shared=is_shared, cache=last, experiments=())
-        run = SimpleNamespace(version=1, settings=ARMS, may_evict=False, is_default=False)
+        run = SimpleNamespace(version=1, settings=ARMS, may_evict=False)
         experiments = [SimpleNamespace(name="e", halted=False, start_us=0, runs=[run])]
         self.stream = stream = Mock(first_state=last, question=None, halted_here=False, news=asyncio.Event())
         stream.now = lambda: Interval(pool.now_us, pool.now_us)

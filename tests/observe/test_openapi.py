@@ -87,9 +87,6 @@ def test_the_server(one_server, tmp_path):
         api.ask("GET", "/v1/receipts", query=f"experiment=e&pause={paused['pause']}&explain=1")
         api.ask("POST", prefix + "/resume", {}, **named)
     api.ask("POST", "/v1/alertmanager", {"alerts": [{"status": "firing"}]})
-    need_a_verdict = {("POST", f"{ROOT}/{action}") for action in ("launch", "hand-over")}
-    for method, path in need_a_verdict:  # In tests/schedule/test_launch_live.py, they succeed.
-        assert api.ask(method, path, {}, name="e")[0] == 400
     api.ask("POST", ROOT + "/halt", name="e")
     api.ask("POST", "/v1/retention", {"keep_us": None})
     api.ask("POST", "/v1/homes", {"homes": {}})
@@ -98,7 +95,8 @@ def test_the_server(one_server, tmp_path):
     _, issued = api.ask("POST", "/v1/credentials", {"sha256": token_hash("one"), "role": "reader"})
     api.ask("POST", "/v1/credentials/{id}/rotate", {"sha256": token_hash("two")}, id=issued["id"])
     api.ask("POST", "/v1/credentials/{id}/revoke", id=issued["id"])
-    assert api.succeeded == api.operations - need_a_verdict
+    assert api.succeeded == api.operations
+    assert not re.search("/launch", " ".join(api.document["paths"]))
 
 
 def test_no_route_of_the_api_goes_undescribed():

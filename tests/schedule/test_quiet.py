@@ -8,11 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from switchback.errors import InputError
-from switchback.schedule import candidates, changes, launching, quiet
+from switchback.schedule import candidates, changes, quiet
 from switchback.schedule.durations import instant_us
 from switchback.schedule.files import parse_experiment
 from switchback.schedule.grants import Schedule, frozen
-from switchback.schedule.launch import Served
 from switchback.schedule.screen import Step
 from switchback.schedule.versions import ExperimentRecord
 from switchback.server.placement.formats import formats_needed
@@ -177,19 +176,6 @@ def test_an_edit_that_ends_the_first_quiet_time_still_begins_with_the_ramp():
     after = changes.edit({"eviction": before}, with_quiet(), now_us, "me", "")[0].experiment
     assert after.quiet_blocks == ((0, before.horizon),)
     assert grid(after)[:, : before.horizon + 2].sum(axis=1).tolist() == [0, 0, 0, 1]
-
-
-def test_no_stage_of_a_launch_begins_in_a_quiet_time_and_none_is_undone_by_one():
-    now_us = at("2027-02-20T20:00")
-    record = frozen(ExperimentRecord.begin(with_quiet(WEEKENDS)), now_us)
-    launched = launching.launch({"eviction": record}, launching.ShipIt(record, "", 1008), None, now_us, "me")
-    (first,) = launched.launch.stages
-    assert record.experiment.start_of(first.first_block) == at("2027-02-22T08:00")
-    assert all(launched.experiment.assignment()("d", first.first_block, 2000))
-    for day, stages, why in (27, 1, "a quiet time lasts"), (25, 2, ""):
-        now_us = at(f"2027-02-{day}T12:00")
-        later = launching.advance(launched, 1, Served(1000), now_us)
-        assert (len(later.launch.stages), launching.held_by(later, now_us)) == (stages, why)
 
 
 def test_the_commands_show_it_and_a_new_zone_database_changes_nothing(world, run, file, monkeypatch):  # noqa: F811

@@ -40,7 +40,6 @@ class Candidates(Relays):
     experiments = (Experiment("patient", 5, 20, 1800), SCREEN)
     seconds = SCREEN_S + 48
     rate = 200
-    check = "screen"
 
     def texts(self) -> list[str]:
         arms = "\n".join(map(settings, (ARMS[0], *CANDIDATES)))
@@ -66,13 +65,9 @@ id = {{ better = "lower", margin = 1e18 }}
     def start_servers(self) -> None:
         super().start_servers()
         self.agents: dict[str, subprocess.Popen[bytes]] = {}
-        for cluster in self.agent_clusters():
+        for cluster in CLUSTERS:
             self.set_by_hand(cluster, ARMS[0])
             self.start_agent(cluster)
-
-    def agent_clusters(self) -> dict[str, str]:
-        """Each agent's `--cluster`, by the cluster on whose machine it runs."""
-        return {cluster: cluster for cluster in CLUSTERS}
 
     def target(self, verb: str, cluster: str) -> list[str]:
         return [str(Path(__file__).with_name("target.sh")), verb, str(self.folder / f"target-{cluster}")]
@@ -87,8 +82,7 @@ id = {{ better = "lower", margin = 1e18 }}
     def start_agent(self, cluster: str) -> None:
         (state := self.folder / f"agent-{cluster}").mkdir(exist_ok=True)
         words = [Path(sys.executable).with_name("switchback"), "--config", self.servers.config_path, "agent"]
-        words += "--cluster", self.agent_clusters()[cluster], "--name", f"pool-{cluster}"
-        words += "--state-dir", state, "--setting", "level"
+        words += "--cluster", cluster, "--name", f"pool-{cluster}", "--state-dir", state, "--setting", "level"
         for verb in "apply", "read":
             words += f"--{verb}", shlex.join(self.target(verb, cluster))
         with open(self.folder / f"agent-{cluster}.log", "ab") as log:
@@ -151,18 +145,14 @@ id = {{ better = "lower", margin = 1e18 }}
         for cluster in CLUSTERS:
             self.set_by_hand(cluster, BEST)
         time.sleep(3)
-        self.end_agents()
-        self.expect("the targets once handed over", self.serving_arms(), [BEST] * len(CLUSTERS))
-
-    def end_agents(self) -> None:
-        """And copies what each cluster's target wrote down."""
         for agent in self.agents.values():
             agent.terminate()
             agent.wait()
+        self.expect("the targets once handed over", self.serving_arms(), [BEST] * len(CLUSTERS))
         for cluster in CLUSTERS:
-            for line in Path(self.target("read", cluster)[-1]).read_text().splitlines():
+            for line in (self.folder / f"target-{cluster}").read_text().splitlines():
                 since, _, text = line.partition(" ")
                 self.diary.note("target", cluster=cluster, since=int(since), **json.loads(text))
 
     def expect(self, what: str, got: object, allowed: object) -> None:
-        self.diary.expect(self.check, what, got, allowed)
+        self.diary.expect("screen", what, got, allowed)

@@ -178,7 +178,7 @@ def fates(r: Record, names: list[str]) -> tuple[Array, Array]:
             rates = {n: node["rate"] for n, node in r.nodes.items() if node["until"] <= ends_us[name]}
             too_many = [n for n, rate in rates.items() if past[n] > rate * STALLED_US / SECOND]
             due |= np.isin(r.sent["node"], too_many)
-            absent |= due & ~r.beside_launch(name) & (np.bincount(s["sent"], minlength=len(absent)) == 0)
+            absent |= due & (np.bincount(s["sent"], minlength=len(absent)) == 0)
     return absent, late
 
 
@@ -368,8 +368,6 @@ def edits(r: Record) -> Findings:
         newer = versions[len(read["digests"]) :]
         fixed = min((version["first_block"] for version in newer), default=10**9)
         shown = min(fixed, len(arms[CLUSTERS[0]]))  # A halt cuts the schedule short.
-        if final["schedule"].get("launch"):  # And a launch lengthens it.
-            shown = min(shown, len(read["arms"][CLUSTERS[0]]))
         if fixed < read["horizon"] or any(arms[c][:shown] != read["arms"][c][:shown] for c in arms):
             yield f"{read['experiment']}: a block that {read['server']} showed as fixed has changed"
         if read["digests"] != [version["digest"] for version in versions][: len(read["digests"])]:
@@ -393,7 +391,6 @@ def nothing_partial(r: Record) -> Findings:
         lacking = (np.bincount(s["sent"][~s["late"]], minlength=len(r.sent["id"])) == 0) & (
             r.sent["returned"] > 0
         )
-        lacking &= ~r.beside_launch(name)
         times = r.sent["finished"].copy()
         times[s["sent"]] = s["time"]
         lacking &= times < max(seal["end_us"] for seal in final["blocks"]) - TIME_ERROR_US

@@ -16,7 +16,6 @@ from .clocks_behind import ClocksBehind
 from .diary import Diary
 from .endings import Endings
 from .full_disk import FullDisk
-from .launch import Launch
 from .long_blocks import LongBlocks
 from .losing_arm import LosingArm, PlainLoss
 from .loss import Loss
@@ -92,8 +91,8 @@ def play(
         Loss(folder, seed, count).run()
     elif part == "relays":
         Relays(folder, seed, count, starts).run()
-    elif part in ("candidates", "launch"):
-        (Launch if part == "launch" else Candidates)(folder, seed, count, starts=0).run()
+    elif part == "candidates":
+        Candidates(folder, seed, count, starts=0).run()
     elif part == "upgrade":
         old_format, _, python = old.partition("=")
         Upgrade(folder, seed, count, Path(python), int(old_format)).run()

@@ -15,7 +15,6 @@ from .plan import ARMS, CLUSTERS, IDS_PER_NODE, JOB_FIELDS, ROW_FIELDS, SECOND, 
 
 Array = NDArray[Any]
 Columns = dict[str, Array]
-NO_BLOCK = "-"  # In a schedule, from an experiment's end until its launch.
 TALLIES = ("included", "washout", "excluded")
 REASONS = (*STATUSES, "no_stamp", "wrong_stamp", "late", "unscheduled", "cache_unconfirmed", "lost_block")
 
@@ -57,8 +56,6 @@ class Record:
 
     def _arm(self, name: str, block: int, letter: str) -> int:
         """In a screen, a digit is a place among that version's candidates, and T is the only one left."""
-        if letter == NO_BLOCK:
-            return 0
         version = self.final[name]["schedule"]["versions"][self.versions(name, np.array(block)) - 1]
         screen = version["experiment"].get("screen")
         names = [ARMS[0], *screen["steps"][-1]["running"]] if screen else ARMS[:2]
@@ -84,17 +81,6 @@ class Record:
     def blocks_at(self, name: str, time_us: Array) -> Array:
         schedule = self.final[name]["schedule"]
         return np.asarray((time_us - schedule["start_us"]) // schedule["block_us"], int)
-
-    def beside_launch(self, name: str) -> Array:
-        """Which of those sent finished just before a launch, or after its end, by any export's time."""
-        schedule = self.final[name]["schedule"]
-        if not schedule.get("launch"):
-            return np.zeros(len(self.sent["id"]), bool)
-        times = self.sent["finished"].copy()
-        for s in self.stored.values():
-            times[s["sent"]] = s["time"]
-        gap = [block for block, letter in enumerate(schedule["arms"][CLUSTERS[0]]) if letter == NO_BLOCK]
-        return np.asarray(np.isin(self.blocks_at(name, times), gap) | (times >= schedule["end_us"]))
 
     def guard_start(self, name: str, block: Array) -> Array:
         schedule = self.final[name]["schedule"]

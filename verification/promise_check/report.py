@@ -8,7 +8,7 @@ import numpy as np
 
 from . import candidate_checks as cc
 from . import checks as c
-from . import doctor, launch, pauses, quiet
+from . import doctor, pauses, quiet
 from . import ending_checks as ec
 from . import fleet_checks as fc
 from . import pacing_checks as pc
@@ -105,7 +105,6 @@ PARTS: dict[str, tuple[Sequence[Check], Callable[[Record], Iterator[doctor.Lie]]
         (*NOTHING_LOST, rc.seals_stay, yc.tables_expire, cc.targets, cc.absences, cc.screen),
         cc.lies,
     ),
-    "launch": ((*NOTHING_LOST, rc.seals_stay, yc.tables_expire, cc.targets, launch.launches), launch.lies),
     "upgrade": ((*NOTHING_LOST, fc.nobody_healthy_is_named, c.patience, upgrades), doctor.lies_in_an_upgrade),
 }
 
@@ -148,7 +147,7 @@ def print_figures(r: Record) -> None:
 def judge(record: Record) -> tuple[dict[str, list[str]], list[str]]:
     """What each check finds, and the checks that miss a falsified record."""
     checks, untruths = PARTS[part := record.of("part")[0]["name"]]
-    experiments = Candidates.experiments if part in ("candidates", "launch") else EXPERIMENTS
+    experiments = Candidates.experiments if part == "candidates" else EXPERIMENTS
     findings = {check.__name__: list(dict.fromkeys(check(record))) for check in checks}
     if absent := {e.name for e in experiments} - set(record.final):
         return findings | {"recovery": [f"{absent} could not be exported", *findings["recovery"]]}, list(

@@ -72,7 +72,7 @@ from switchback.analysis.verdicts.vanished import check_vanished
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT, WASHOUT_SLICES
-from switchback.schedule.versions import ExperimentRecord, Tested, Version
+from switchback.schedule.versions import ExperimentRecord, Version
 from switchback.spans import minus
 from switchback.wire.stamp import Arm
 
@@ -89,7 +89,7 @@ def results(
 
     With `settles_within_us`, the run is judged as if its file had said that.
     """
-    record = without_the_dropped(record.tested)
+    record = without_the_dropped(record)
     judge = partial(_judged, others, hidden, settles_within_us)
     case = weigh_set_asides(record, partial(weigh_losses, panel, record, judge))
     about = {
@@ -288,7 +288,6 @@ def read_run(
     `aside` numbers pairs, and `until` a block. Pairs with suspended requests count only `as_scheduled`.
     A cluster has no arm in a pair that it lost, unless that pair is `aside`.
     """
-    record = record.tested
     last_block = _last_block(record)
     end = sealed_everywhere(record, panel.sealed_until) if until is None else until
     start = _restart(record, end)
@@ -453,8 +452,7 @@ def _last_block(record: ExperimentRecord) -> int:
 
 def sealed_everywhere(record: ExperimentRecord, first_unsealed: Callable[[str, range], int]) -> int:
     """Where the run ends now. `first_unsealed` takes a cluster and some of its blocks."""
-    record = record.tested
-    last_block = record.judged_blocks if isinstance(record, Tested) else _last_block(record)
+    last_block = _last_block(record)
 
     def first_awaited(cluster: str, blocks: range) -> int:
         for first, end in minus(((blocks.start, blocks.stop),), record.gaps_in(cluster)):

@@ -19,23 +19,10 @@ EMPTY = (
 JUMP_US = SECOND_US
 """Wall clocks that are this close to fleet time agree with it."""
 
-Phase = Literal[
-    "not_started",
-    "running",
-    "suspended",
-    "paused",
-    "sealing",
-    "finished",
-    "halted",
-    "restored",
-    "launched",
-    "handed_over",
-    "taken_back",
-]
+Phase = Literal["not_started", "running", "suspended", "paused", "sealing", "finished", "halted", "restored"]
 """`suspended`: it runs, but treatment is withdrawn for now from some or all of its clusters.
 `paused`: somebody has done that. `restored`: a restore has, and `resume` can lift it.
-`sealing`: its time is up, and some of its blocks are not sealed.
-`taken_back`: it was launched, and then halted."""
+`sealing`: its time is up, and some of its blocks are not sealed."""
 
 
 class Concern(msgspec.Struct, frozen=True):

@@ -253,8 +253,7 @@ def schedule(
     if as_json:
         print_json(view)
         return
-    tested = next(each.experiment for each in reversed(view.versions) if not each.experiment.launch)
-    say(f"{view.name}: {_describe(tested)}\n{_state(view)}\n{_horizon(view)}\n")
+    say(f"{view.name}: {_describe(view.versions[-1].experiment)}\n{_state(view)}\n{_horizon(view)}\n")
     print_table(
         ("VERSION", "FROM BLOCK", "WRITTEN", "BY", "DIGEST", "CHANGED"),
         (_version_row(view, version) for version in view.versions),
@@ -358,8 +357,6 @@ def _horizon(view: ScheduleView) -> str:
         return "The blocks that its backup had not sealed are lost."
     if view.halted_us is not None:
         return f"Its first {view.blocks:,} blocks are sealed as usual, and no others."
-    if view.launch:
-        return f"Its launch begins with block {view.launch.first_block:,}."
     if view.horizon == view.blocks:
         return "Every block is frozen."
     if view.horizon == 0:
@@ -370,9 +367,7 @@ def _horizon(view: ScheduleView) -> str:
 
 def _version_row(view: ScheduleView, version: Version) -> tuple[object, ...]:
     changed = ["created"]
-    if launch := version.experiment.launch:
-        changed = ["handed over" if launch.handed_over_us else "launched"]
-    elif version.number > 1:
+    if version.number > 1:
         old, new = (
             msgspec.json.decode(experiment.canonical(), type=dict[str, msgspec.Raw])
             for experiment in (view.versions[version.number - 2].experiment, version.experiment)

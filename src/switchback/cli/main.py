@@ -50,7 +50,6 @@ COMMANDS = {
     "audit": ("scans", "Recompute seals from the raw measurements."),
     "export": ("scans", "Write sealed blocks and their measurements as Parquet."),
     "results": ("results", "Show an experiment's effect and verdict."),
-    "launch": ("launch", "Ramp a winner up under its own name, and leave it on."),
     "set-aside": ("set_aside", "Leave an unrelated incident's hours out of the analysis."),
     "page": ("page", "Open the web page, with no certificate warning."),
     "analyze": ("analyze", "Analyze a finished experiment from a CSV file."),
@@ -63,7 +62,6 @@ OTHER_WORDS = {
     "stop": ["halt", "pause", "down"],
     "delete": ["halt"],
     "update": ["edit"],
-    "ship": ["launch"],
 }
 """What people try for a command that is not spelt like it."""
 

@@ -30,8 +30,6 @@ def wait_for_end(client: Client, name: str) -> None:
 
 
 def _waits_for(client: Client, path: str, summary: Summary) -> list[str]:
-    if summary.launch:  # Its verdict is final.
-        return []
     if summary.state in ("waiting", "running"):
         return [f"Waiting for {summary.name}, which ends at {instant(summary.end_us)}."]
     standing = client.get(f"{path}/standing", type=Standing)

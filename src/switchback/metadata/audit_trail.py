@@ -25,7 +25,6 @@ Book = Literal["install", "marks"]
 Action = Literal[
     "create",
     "edit",
-    "launch",
     "halt",
     "suspend",
     "pause",

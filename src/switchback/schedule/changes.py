@@ -101,7 +101,7 @@ def create(
     if record := records.get(experiment.name):
         if retried := first_answer(record, experiment, request):
             return record, retried
-        if record.halted_us is None and _say_the_same(record.tested.experiment, experiment):
+        if record.halted_us is None and _say_the_same(record.experiment, experiment):
             return record, Change.of(record.versions[-1], changed=False)
         state = record.state(now_us)
         remedy = (
@@ -131,9 +131,8 @@ def edit(
         raise InputError(f"A restore has paused {stored.name}. Run `switchback resume {stored.name}` first.")
     if stored.halted_us is not None:
         raise InputError(f"{stored.name} was halted, which is final. Create an experiment with a new name.")
-    if _say_the_same(stored.tested.experiment, experiment):
+    if _say_the_same(stored.experiment, experiment):
         return stored, Change.of(stored.versions[-1], changed=False)
-    _check_not_launched(stored)
     check_sealing_rate(experiment, stored.experiment)
     check_counters(experiment, stored.experiment)
     # After an outage the horizon may lie in the past. It catches up first, in the same write.
@@ -181,10 +180,6 @@ def halt(
     if record.halted_us is not None:
         return record
     if record.state(min(now_us, asked_us or now_us)) == "finished":
-        if record.handed_over_us:
-            raise InputError(
-                f"{record.name} was handed over, so there is nothing to halt. Change your default."
-            )
         raise InputError(
             f"{record.name} finished at {format_instant(record.end_us)}, so there is nothing to halt."
         )
@@ -252,7 +247,7 @@ def halt_reason(text: str) -> str:
 
 def unchanged(record: ExperimentRecord, experiment: Experiment) -> Change | None:
     """The answer, if its latest version says this already."""
-    same = _say_the_same(record.tested.experiment, _with_usable_arms(experiment, record))
+    same = _say_the_same(record.experiment, _with_usable_arms(experiment, record))
     return Change.of(record.versions[-1], changed=False) if same else None
 
 
@@ -271,7 +266,6 @@ def suspend(
 
 
 def set_aside(record: ExperimentRecord, new: SetAside) -> tuple[ExperimentRecord, SetAsideChange]:
-    _check_not_launched(record)
     grid, earlier = record.experiment, record.set_asides
     if not (new.reason.strip() and len(new.reason) <= MAX_REASON_CHARACTERS and new.reason.isprintable()):
         raise refuse("reason", f"say what happened, on one line of up to {MAX_REASON_CHARACTERS} characters.")
@@ -479,13 +473,6 @@ def first_answer(record: ExperimentRecord, experiment: Experiment, request: str)
 def with_webhook_request(record: ExperimentRecord, request: str) -> ExperimentRecord:
     requests = [*record.webhook_requests.items(), (request, record.versions[-1].number)]
     return msgspec.structs.replace(record, webhook_requests=dict(requests[-MAX_VERSIONS:]))
-
-
-def _check_not_launched(record: ExperimentRecord) -> None:
-    if record.launch:
-        raise InputError(
-            f"{record.name} has been launched, so its file and its verdict can no longer change."
-        )
 
 
 def _check_start(experiment: Experiment, now_us: int) -> None:

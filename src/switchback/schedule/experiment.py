@@ -16,7 +16,6 @@ import msgspec
 
 from switchback.clock import SECOND_US
 from switchback.schedule.assignment import NEWEST_LAYOUT, Coin, Design, Layout, arms, quieted
-from switchback.schedule.launch import Launch, launched_arms
 from switchback.schedule.plan import slice_edges_us
 from switchback.schedule.screen import Screen, Turns
 from switchback.spans import Spans
@@ -186,8 +185,6 @@ class Experiment(
     """The times to keep on control, as the file has them. See `schedule.quiet`."""
     quiet_blocks: Spans = ()
     """The servers work these out from them."""
-    launch: Launch | None = None
-    """The servers set it, in the versions of a launch. It alone then gives the arms."""
     groups: dict[str, tuple[str, ...]] = {}
     """Each one's clusters. See `schedule.groups`."""
 
@@ -215,15 +212,8 @@ class Experiment(
         names = self.screen.steps[-1].running if self.screen else self.treatments
         return {"control": self.control} | {name: self.treatments[name] for name in names}
 
-    @property
-    def treated_from(self) -> dict[str, int]:
-        """Under a launch: each cluster's first block on treatment."""
-        return self.launch.treated_from(self.weights, self.groups) if self.launch else {}
-
     def assignment(self, design: Design | None = None) -> Callable[[str, int, int], bytes]:
         """Gives a cluster's arms, from a first block and a count. `design` spares working it out again."""
-        if self.launch:
-            return partial(launched_arms, self.treated_from)
         if self.screen is None or self.winner:
             return partial(arms, design or self.design)
         ranked = sorted(self.weights, key=lambda cluster: (-self.weights[cluster], cluster))

@@ -19,8 +19,6 @@ from switchback.schedule.experiment import Experiment
 from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.rounding import EXACT_BITS
 
-_HANDED_OVER_WITHIN_US = 7 * UNITS_US["d"]
-"""A launch has no planned end, so it is always taken to have this long to go."""
 _OVERSTAY = 1.1
 """Raw measurements may stay this many times as long as their retention."""
 
@@ -99,9 +97,6 @@ def forecast(
         grid = record.experiment
         for version, blocks in record.spans():
             edges_us = grid.start_of(blocks.start), grid.start_of(blocks.stop)
-            if launch := version.experiment.launch:
-                all_us = max(now_us, grid.start_of(launch.stages[-1].first_block))
-                edges_us = edges_us[0], min(edges_us[1], all_us + _HANDED_OVER_WITHIN_US)
             run = _Run(*edges_us, _keep_us(version.experiment, disks), version.experiment.kept_bits)
             if now_us < run.to_us + run.keep_us < math.inf or now_us < run.to_us:
                 for cluster in version.experiment.weights:

@@ -14,7 +14,6 @@ grant gives, for the node's receipt. So is the stop that a restore makes.
 """
 
 from collections.abc import Iterable
-from itertools import pairwise
 from math import inf
 
 import msgspec
@@ -119,7 +118,6 @@ class Schedule:
             version.number: version.experiment.assignment(self._designs[version.number])
             for version, _ in record.spans()
         }
-        self._treated_from = self._grid.treated_from
         self.end_blocks = {
             cluster: blocks.stop
             for version, blocks in record.spans()
@@ -134,14 +132,14 @@ class Schedule:
 
     def runs(self, cluster: str, first_block: int, end_block: int) -> tuple[GrantedRun, ...]:
         """The cluster's blocks in [first_block, end_block), frozen or not."""
-        withdrawn, is_default = self.record.withdrawn(cluster), self.record.handed_over_us is not None
+        withdrawn = self.record.withdrawn(cluster)
         return tuple(
             self._unless_cancelled(
                 GrantedRun(
                     version.number,
                     blocks.start,
                     self._assignments[version.number](cluster, blocks.start, len(blocks)),
-                    (self._grid.treatment,) * 2 if is_default else tuple(version.experiment.arms.values()),
+                    tuple(version.experiment.arms.values()),
                     rules := version.experiment.series_rules,
                     version.experiment.washout_us if rules else 0,
                     missing_after_us=version.experiment.missing_after_us if rules else 0,
@@ -149,7 +147,6 @@ class Schedule:
                     names=(names := tuple(version.experiment.arms) if version.experiment.candidates else ()),
                     withdrawn=tuple(arm for arm, name in enumerate(names) if name in withdrawn),
                     may_evict=version.experiment.may_evict,
-                    is_default=is_default,
                 )
             )
             for version, blocks in self.record.spans(first_block, end_block)
@@ -157,13 +154,7 @@ class Schedule:
         )
 
     def _holds(self, version: Version, cluster: str, blocks: range) -> tuple[tuple[int, int], ...]:
-        """A launch has one on each arm, so a target that restarts at each does so twice in all.
-
-        A quiet time is one on control, so nothing restarts in it.
-        """
-        if launch := version.experiment.launch:
-            edges = launch.first_block, min(self._treated_from[cluster], self._grid.blocks), self._grid.blocks
-            return tuple((first, end - first) for first, end in pairwise(edges) if first < end)
+        """A quiet time is one on control, so nothing restarts in it."""
         design = self._designs[version.number]
         quiet = (
             (first, end - first) for first, end in design.quiet if first < blocks.stop and blocks.start < end

@@ -10,10 +10,10 @@ _TOLD = 3
 
 
 def cost_of(record: ExperimentRecord, pause: Pause, until_us: int) -> str:
-    """Of one that lasts until then. Empty if it touches no block that a verdict could use."""
+    """Of one that lasts until then. Empty if it touches no block."""
     grid = record.experiment
     blocks = range(max(grid.block_at(pause.from_us), 0), min(grid.blocks_before(until_us), record.blocks))
-    if not blocks or record.launch:
+    if not blocks:
         return ""
     pairs = (blocks.stop + 1) // 2 - blocks.start // 2
     at_least = "at least " * (pause.until_us is None and pause.ends_us is None)

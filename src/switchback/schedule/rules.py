@@ -78,8 +78,6 @@ def check_range(field: str, value_us: int, range_us: tuple[int, int]) -> None:
 def check(experiment: Experiment) -> None:
     """Raise InputError for the first rule that the experiment breaks."""
     check_name("name", experiment.name)
-    if experiment.launch:
-        raise refuse("launch", "only the servers write that. Use `switchback launch`.")
     _check_clusters(experiment.weights)
     _check_times(experiment)
     if not 0 <= experiment.seed < _INT64.stop:

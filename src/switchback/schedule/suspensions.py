@@ -21,8 +21,7 @@ class Trip(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Why an experiment was suspended or halted itself. It rests on unsealed blocks, so it has no number."""
 
     metric: str
-    rule: Literal["halt_above", "halt_below", "twice_as_bad", "traffic_vanished", "deaths"]
-    """The last is only for a launch, and is of no metric."""
+    rule: Literal["halt_above", "halt_below", "twice_as_bad", "traffic_vanished"]
     infinite: bool = False
     """The rule judged the share of the metric's values that are infinite, or too large to be valid."""
     lacks: Literal["", "values", "usual"] = ""
@@ -46,8 +45,6 @@ class Trip(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             return f"the harm watch needs two minutes of control, to learn what is usual for {self.metric}"
         if self.infinite:
             return f"many values of {self.metric} were infinite under treatment"
-        if self.rule == "deaths":
-            return "processes died far more often under the launch than before it"
         if self.rule == "traffic_vanished":
             return f"many requests that report {self.metric} vanished under treatment"
         if self.rule == "twice_as_bad":

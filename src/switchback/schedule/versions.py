@@ -6,7 +6,6 @@ a granted block can never get another version, whatever any clock says. Each ver
 the one before, so the latest digest vouches for the whole past.
 """
 
-import math
 from collections.abc import Iterator
 from typing import Literal
 
@@ -19,7 +18,6 @@ from switchback.clock import SECOND_US
 from switchback.errors import FormatError
 from switchback.schedule.durations import format_instant
 from switchback.schedule.experiment import Experiment
-from switchback.schedule.launch import Launch, Served
 from switchback.schedule.pauses import Pause
 from switchback.schedule.suspensions import GraveLevels
 from switchback.schedule.suspensions import Suspension as Suspension
@@ -175,8 +173,6 @@ class ExperimentRecord(msgspec.Struct, frozen=True, kw_only=True):
     """They come from unsealed blocks, so the API leaves them out."""
     pauses: tuple[Pause, ...] = ()
     """In the order in which they were stored."""
-    served: Served | None = None
-    """Of its launch."""
 
     @classmethod
     def begin(
@@ -208,31 +204,6 @@ class ExperimentRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def name(self) -> str:
         return self.experiment.name
-
-    @property
-    def launch(self) -> Launch | None:
-        return self.experiment.launch
-
-    @property
-    def handed_over_us(self) -> int | None:
-        """When treatment became the user's default. A halt that was asked for earlier undoes that."""
-        halted_us = self.loss.halted_us if self.loss else self.halted_us
-        return self.launch.handed_over_us if self.launch and halted_us is None else None
-
-    @property
-    def tested(self) -> "ExperimentRecord":
-        """The history that its verdict is about: as it was at its launch, if it has one."""
-        if (launch := self.launch) is None:
-            return self
-        return Tested(
-            versions=tuple(each for each in self.versions if not each.experiment.launch),
-            horizon=launch.tested_blocks,
-            set_asides=self.set_asides,
-            suspensions=tuple(each for each in self.suspensions if each.from_us < launch.created_us),
-            gaps=tuple(each for each in self.gaps if each.created_us < launch.created_us),
-            pauses=tuple(each for each in self.pauses if (each.stored_us or 0) < launch.created_us),
-            judged_blocks=launch.judged_blocks,
-        )
 
     @property
     def halted_itself(self) -> Trip | HaltingVerdict | None:
@@ -291,15 +262,11 @@ class ExperimentRecord(msgspec.Struct, frozen=True, kw_only=True):
     def state(self, now_us: int) -> State:
         if self.halted_us is not None:
             return "halted"
-        if self.stays_finished or (self.handed_over_us or math.inf) <= now_us:
+        if self.stays_finished:
             return "finished"
-        if now_us < self.experiment.start_us or self.awaits_launch(self.experiment.block_at(now_us)):
+        if now_us < self.experiment.start_us:
             return "waiting"
         return "running" if now_us < self.end_us else "finished"
-
-    def awaits_launch(self, block: int) -> bool:
-        """Whether it lies between the experiment's end and its launch, where no cluster has a block."""
-        return self.launch is not None and self.launch.tested_blocks <= block < self.launch.first_block
 
     def suspended(self, now_us: int) -> tuple[Suspension, ...]:
         """Those that are in force."""
@@ -387,8 +354,6 @@ class ExperimentRecord(msgspec.Struct, frozen=True, kw_only=True):
         end_block = self.blocks if end_block is None else min(end_block, self.blocks)
         ends = [*(version.first_block for version in self.versions[1:]), end_block]
         for version, end in zip(self.versions, ends, strict=True):
-            if self.launch and not version.experiment.launch:
-                end = min(end, self.launch.tested_blocks)
             if blocks := range(max(version.first_block, first_block), min(end, end_block)):
                 yield version, blocks
 
@@ -401,7 +366,7 @@ class ExperimentRecord(msgspec.Struct, frozen=True, kw_only=True):
         return (cluster for version in self.versions for cluster in version.experiment.weights)
 
     def clusters_at(self, block: int) -> list[str]:
-        return [] if self.awaits_launch(block) else sorted(self.version_at(block).experiment.weights)
+        return sorted(self.version_at(block).experiment.weights)
 
     def public(self) -> "ExperimentRecord":
         """Without its secret, and what comes from unsealed blocks."""
@@ -414,13 +379,6 @@ class ExperimentRecord(msgspec.Struct, frozen=True, kw_only=True):
     def stored(self) -> bytes:
         data = self.encode()
         return data if len(data) <= PLAIN_BYTES else zstandard.compress(data, 9)
-
-
-class Tested(ExperimentRecord, frozen=True, kw_only=True):
-    """A history as it was at its launch. It is never stored."""
-
-    judged_blocks: int
-    """No later block enters its verdict."""
 
 
 def decode_record(data: bytes) -> ExperimentRecord:

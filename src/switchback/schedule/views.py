@@ -6,8 +6,6 @@ import msgspec
 
 from switchback.errors import InputError, NotFoundError
 from switchback.schedule.grants import Schedule
-from switchback.schedule.launch import Launch, Served
-from switchback.schedule.launching import held_by
 from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import suggestion
 from switchback.schedule.versions import (
@@ -63,11 +61,6 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """Those that have not been dropped. If there is only one, it has won."""
     paused: tuple[Pause, ...] = ()
     """The pauses that are in force."""
-    launch: Launch | None = None
-    served: Served | None = None
-    """By the launch's latest stage."""
-    launch_held_by: str = ""
-    """Why the launch cannot go on, if it cannot."""
     quiet: tuple[str, ...] = ()
     """As its file has them."""
     next_quiet_us: Span | None = None
@@ -112,11 +105,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             gaps=record.gaps,
             candidates=experiment.screen.steps[-1].running if experiment.screen else (),
             paused=record.paused(now_us),
-            launch=record.launch,
-            served=record.served,
-            launch_held_by=held_by(record, now_us),
             quiet=experiment.quiet,
-            next_quiet_us=None if record.launch else next(to_come, None),
+            next_quiet_us=next(to_come, None),
         )
 
 
@@ -145,13 +135,6 @@ class ScheduleView(Summary, frozen=True, kw_only=True):
     In a screen, a candidate is a digit: its place in that version's last step."""
 
 
-def shown_blocks(record: ExperimentRecord) -> int:
-    """All of them, except that a launch may go on unchanged for years."""
-    if record.launch is None:
-        return record.blocks
-    return min(record.blocks, max(record.horizon, record.launch.stages[-1].first_block + 1))
-
-
 def schedule_view(
     record: ExperimentRecord, now_us: int, clusters: Sequence[str], first_block: int | None, count: int | None
 ) -> ScheduleView:
@@ -162,7 +145,7 @@ def schedule_view(
             hint = suggestion(cluster, schedule.end_blocks)
             raise NotFoundError(f"{record.name} has no block on a cluster named {cluster[:160]!r}.{hint}")
     if count is None:
-        count, first_block = shown_blocks(record), first_block or 0
+        count, first_block = record.blocks, first_block or 0
     if first_block is None:
         present = record.experiment.block_at(now_us)
         first_block = max(0, min(present - count // 6, record.blocks - count)) // 2 * 2

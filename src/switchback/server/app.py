@@ -31,7 +31,6 @@ from switchback.server.http import (
     history,
     homes,
     init,
-    launches,
     looks,
     metrics,
     pauses,
@@ -126,7 +125,6 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
                 core.catalog, core.halts, halt_disk, forecaster, pass_on_halt, core.time.catch_up
             ),
             *pauses.routes(core.catalog, core.halts, halt_disk, pass_on_halt),
-            *launches.routes(core.catalog, reader, owners),
             *credentials.routes(core.catalog),
             *retention.routes(core.catalog, keeper),
             *homes.routes(core.catalog, meta, membership, bool(settings.s3)),

@@ -31,7 +31,6 @@ from switchback.server.scans.pool import ScanPool
 from switchback.server.settings import ServerSettings
 from switchback.server.watch.deltas import TotalsSource
 from switchback.server.watch.harm_watch import HarmWatch
-from switchback.server.watch.launch_guard import LaunchGuard
 from switchback.server.worker_link import to_server
 
 
@@ -95,7 +94,6 @@ async def read(settings: ServerSettings) -> None:
                 tasks.create_task(reader.follower.run(lambda: core.is_senior)),
                 tasks.create_task(Stepper(catalog, reader).run(lambda: core.is_senior)),
                 tasks.create_task(watch.run()),
-                tasks.create_task(LaunchGuard(catalog, reader).run(is_dealt)),
             ]
             await core.work(*await to_server())
             for task in running:

@@ -9,7 +9,7 @@ from switchback.schedule.versions import ExperimentRecord
 from switchback.schedule.views import Summary
 from switchback.wording import states
 
-_PHASES: tuple[Phase, ...] = "suspended", "paused", "running", "launched", "sealing", "not_started"
+_PHASES: tuple[Phase, ...] = "suspended", "paused", "running", "sealing", "not_started"
 
 
 class Row(NamedTuple):

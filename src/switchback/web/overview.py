@@ -23,7 +23,7 @@ from switchback.api.overview import Grid, Overview
 from switchback.api.status import Concern, Standing
 from switchback.metadata.audit_trail import Event
 from switchback.schedule.versions import ExperimentRecord
-from switchback.schedule.views import Summary, schedule_view, shown_blocks
+from switchback.schedule.views import Summary, schedule_view
 from switchback.schedule.withdrawn import withdrawn_in
 from switchback.wording import states
 from switchback.wording.verdicts import pairs_left_out
@@ -124,7 +124,7 @@ def _grid(panel: Panel, record: ExperimentRecord) -> Grid:
         return Grid(0, [], [])
     count = MAX_GRID_CELLS // len(clusters)
     first_block = max(0, min(record.horizon, record.blocks) - count)
-    blocks = range(first_block, min(first_block + count, shown_blocks(record)))
+    blocks = range(first_block, min(first_block + count, record.blocks))
     scheduled = schedule_view(record, 0, clusters, first_block, len(blocks)).arms
     arms = _array([scheduled[cluster] for cluster in clusters])
     tallies, absences = panel.tallies(clusters, blocks), panel.absences(clusters, blocks)

@@ -192,8 +192,6 @@ class GrantedRun(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     """The arms that are suspended, while the others go on."""
     may_evict: bool = False
     """An agent may apply an arm that could evict what control keeps."""
-    is_default: bool = False
-    """A launch has been handed over. Control has treatment's settings, and an agent lets go of them."""
 
     def cancelled(self, earlier: tuple[dict[str, Any], ...]) -> "GrantedRun":
         """With the settings of the version that was in force at a halt, which may have had other arms."""

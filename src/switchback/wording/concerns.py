@@ -11,7 +11,6 @@ from switchback.clock import SECOND_US
 from switchback.schedule.views import Summary
 from switchback.segments.layout import Layout
 from switchback.wording.format import NAMED, count, listed, size, span
-from switchback.wording.launches import held, taken_back
 from switchback.wording.states import LIVE, is_dead, server_state, suspensions, ways_out
 
 ALL_WELL = "Nothing needs attention."
@@ -156,8 +155,6 @@ def _target(node: Node) -> str:
 def of_verdict(summary: Summary, phase: Phase, verdict: Verdict | None, headline: str) -> Concern | None:
     """For an experiment that has begun, and did not end long ago. `verdict` is None if it is not known."""
     name, look = summary.name, f"switchback results {summary.name}"
-    if summary.halted_itself and summary.launch:
-        return Concern("verdict", f"{name}: {taken_back(summary)}.", look, True, [name])
     if summary.halted_itself:
         return Concern("verdict", f"{name} halted itself: {summary.halted_itself}.", look, True, [name])
     if phase in ("halted", "restored", "taken_back"):
@@ -168,9 +165,6 @@ def of_verdict(summary: Summary, phase: Phase, verdict: Verdict | None, headline
     ways = "".join(f" {way.text} `{way.command}`." for way in ways_out(name, phase, verdict))
     if summary.suspended:
         return Concern("verdict", f"{name} is suspended. {suspensions(summary)}{ways}", "", True, [name])
-    is_blind = bool(summary.served and summary.served.trouble)
-    if summary.launch_held_by and (is_blind or phase == "launched"):
-        return Concern("verdict", f"{name} is launched. {held(summary)}", "", is_blind, [name])
     running = phase in LIVE
     if verdict is None:
         return Concern("verdict", f"The verdict of {name} is still being worked out.", experiments=[name])

@@ -47,11 +47,6 @@ def describe_halt(record: ExperimentRecord, halted_us: int) -> str:
 
 def changes(old: Experiment, new: Experiment) -> Iterator[str]:
     """In the words of the experiment file."""
-    if new.launch:
-        stage = new.launch.stages[-1]
-        step = f"launched to {stage.share:.0%} from block {stage.first_block:,}"
-        yield "handed over" if new.launch.handed_over_us else step
-        return
     if old.screen and new.screen and len(new.screen.steps) > len(old.screen.steps):
         yield describe_step(new.screen.steps[-1])
         return

@@ -10,8 +10,7 @@ from switchback.schedule.suspensions import Suspension, Trip
 from switchback.schedule.versions import ExperimentRecord
 from switchback.schedule.views import Summary
 from switchback.wording.format import instant, listed, number
-from switchback.wording.launches import taken_back
-from switchback.wording.states import block_of_harm, given_reason, phase_of, standing
+from switchback.wording.states import block_of_harm, given_reason
 
 _SETTINGS_CHARACTERS = 200
 _TOLD = "Its nodes are told to run control."
@@ -69,16 +68,7 @@ def unrestored(record: ExperimentRecord, by: str) -> str:
     return f"{record.name} was resumed{_by(by)}, after a restore."
 
 
-def launched(record: ExperimentRecord, now_us: int) -> str:
-    """Also for each of its stages, and for its handover."""
-    summary = Summary.of(record, now_us)
-    return f"{record.name}: {standing(summary, phase_of(summary, True))}"
-
-
 def halted(record: ExperimentRecord, by: str) -> str:
-    if record.launch and record.halted_us and not record.loss:
-        who = "" if record.trip or not by else f" {by} did that."
-        return f"{record.name}: {taken_back(Summary.of(record, record.halted_us))}.{who} {_TOLD}"
     if why := record.halted_itself:
         limit = _limit(record, record.trip) if record.trip else ""
         return f"{record.name} halted itself, because {why}{limit}. {_TOLD}"

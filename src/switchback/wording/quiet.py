@@ -9,7 +9,6 @@ from switchback.schedule.views import Summary
 from switchback.spans import length
 from switchback.wording.format import count, instant
 
-IN_A_LAUNCH = "No stage begins in a quiet time, but what is launched stays on through later ones."
 _LISTED = 4
 
 
@@ -38,8 +37,6 @@ def describe_quiet(experiment: Experiment) -> str:
 
 def quiet_sentence(summary: Summary) -> str:
     """On the present quiet time, or else the next. Empty if none is left."""
-    if summary.launch:
-        return IN_A_LAUNCH * bool(summary.quiet)
     if not summary.next_quiet_us:
         return ""
     begins, ends = map(instant, summary.next_quiet_us)

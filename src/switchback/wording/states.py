@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from switchback.analysis.report import DO_NOT_SHIP, HALT, KEEP_RUNNING, SHIP, Results, Verdict
+from switchback.analysis.report import DO_NOT_SHIP, HALT, KEEP_RUNNING, Results, Verdict
 from switchback.api.blocks import Node, Story
 from switchback.api.status import Phase, ServerStatus
 from switchback.schedule.pauses import Pause
@@ -21,7 +21,6 @@ from switchback.schedule.suspensions import Suspension
 from switchback.schedule.views import Summary
 from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.stamp import Arm, Status
-from switchback.wording import launches
 from switchback.wording.format import NAMED, count, instant, span
 from switchback.wording.quiet import quiet_progress, quiet_sentence
 
@@ -34,11 +33,8 @@ LABELS: dict[Phase, str] = {
     "finished": "Finished",
     "halted": "Halted",
     "restored": "Paused by a restore",
-    "launched": "Launched",
-    "handed_over": "Handed over",
-    "taken_back": "Taken back",
 }
-LIVE: tuple[Phase, ...] = "running", "suspended", "paused", "launched"
+LIVE: tuple[Phase, ...] = "running", "suspended", "paused"
 """In these, a halt would stop something."""
 _INSTEAD_OF_RUNNING: dict[Phase, str] = {
     "sealing": "Wait for its last seals.",
@@ -74,12 +70,7 @@ def node_state(node: Node) -> str:
 
 def phase_of(summary: Summary, all_sealed: bool) -> Phase:
     if summary.state == "halted":
-        can_resume = summary.loss and summary.loss.can_resume
-        return "restored" if can_resume else "taken_back" if summary.launch else "halted"
-    if summary.launch and summary.state == "finished":
-        return "handed_over" if summary.launch.handed_over_us else "finished"
-    if summary.launch:
-        return "paused" if summary.paused else "suspended" if summary.suspended else "launched"
+        return "restored" if summary.loss and summary.loss.can_resume else "halted"
     if summary.state == "finished":
         return "finished" if all_sealed else "sealing"
     if summary.state == "running":
@@ -91,10 +82,6 @@ def headline_in(phase: Phase, headline: str) -> str:
     """The analysis knows only the seals, so the clock may have to correct its advice."""
     if phase == "not_started":
         return "Nothing to decide yet. The experiment has not started."
-    if phase == "taken_back":
-        return f"Its launch was taken back, so find out why before you ship it. The verdict was: {headline}"
-    if phase == "suspended" and headline.startswith(SHIP):  # The verdict of a launch stands still.
-        return f"Its launch is suspended, so wait for the harm watch. The verdict was: {headline}"
     if phase == "sealing":
         headline = headline.replace(HALT, DO_NOT_SHIP, 1)
     return headline.replace(KEEP_RUNNING, _INSTEAD_OF_RUNNING.get(phase, KEEP_RUNNING), 1)
@@ -149,8 +136,6 @@ def progress(summary: Summary, phase: Phase) -> str:
     """A few words, for a list."""
     if phase == "not_started":
         return f"starts {instant(summary.start_us)}"
-    if summary.launch:
-        return launches.progress(summary.launch, summary) if phase in LIVE else "its launch is over"
     return f"{blocks_run(summary):,} of {count(summary.planned_blocks, 'block')} run{quiet_progress(summary)}"
 
 
@@ -177,16 +162,7 @@ def standing(summary: Summary, phase: Phase, receipts: str = "") -> str:
         promise = (
             f"Nodes run control once they hear of it, and cut-off nodes by {instant(summary.leases_end_us)}."
         )
-        if summary.launch:
-            return f"{launches.taken_back(summary)}. {receipts or promise}"
         return f"Halted at {instant(summary.halted_us)}, {where_halted(summary)}{why}. {receipts or promise}"
-    if summary.launch and summary.launch.handed_over_us:
-        return launches.handed_over(summary.launch.handed_over_us)
-    if summary.launch and phase in LIVE:
-        stops = pause_sentence(summary.paused), receipts, suspensions(summary)
-        return " ".join(
-            filter(None, (*stops, launches.under_way(summary.launch, summary), quiet_sentence(summary)))
-        )
     if phase in LIVE:
         where = f"{'Running' if phase == 'running' else 'In'} block {summary.block:,} of {summary.blocks:,}."
         running = f"{where} The last one ends at {instant(summary.end_us)}."
@@ -250,8 +226,6 @@ def block_of_harm(summary: Summary, suspension: Suspension) -> int:
 def where_halted(summary: Summary) -> str:
     if (summary.halted_us or 0) < summary.start_us:
         return "before its start"
-    if summary.launch:
-        return "in its launch"
     if (block := blocks_run(summary)) == summary.planned_blocks:
         return "after its last block"
     return f"in block {block:,} of {summary.planned_blocks:,}"

@@ -8,7 +8,6 @@ from verification.calibration.suites import (
     halting,
     labels,
     launch,
-    launch_guards,
     looks,
     loss,
     mishaps,
@@ -32,7 +31,6 @@ from verification.calibration.suites import (
 
 SUITES = (
     launch,
-    launch_guards,
     candidates,
     statistics,
     stalls,

@@ -11,8 +11,6 @@ from msgspec.structs import replace
 from switchback.clock import SECOND_US
 from switchback.ledger.fold import infinities_of, presence_of
 from switchback.schedule.experiment import Experiment, Metric
-from switchback.schedule.launch import Launch
-from switchback.schedule.launching import reaches_of
 from switchback.schedule.versions import ExperimentRecord
 from switchback.server.watch.rules.before import Before
 from switchback.server.watch.rules.recent import RecentBlocks
@@ -89,8 +87,6 @@ class Fleet:
     """Another server takes over the watch whenever harm has lasted 20 s."""
     stores_levels: bool = True
     """Or else it has only the seals."""
-    launched: bool = False
-    """The run is a launch, with a day for each stage."""
     quiet: str = ""
 
 
@@ -110,19 +106,6 @@ def experiment_for(fleet: Fleet, random: np.random.Generator) -> Experiment:
     plan = layout.experiment(
         fleet.clusters, fleet.lengths, fleet.days, new_seed(random), ("latency_ms",), quiet=fleet.quiet
     )
-    if fleet.launched:
-        day = DAY_S * SECOND_US // plan.block_us
-        launch = Launch(
-            headline="",
-            judged_blocks=0,
-            tested_blocks=0,
-            first_block=0,
-            stages=tuple(each.from_block(1 + day * at) for at, each in enumerate(reaches_of(plan))),
-            stage_blocks=day,
-            guard_blocks=7 * day,
-            created_us=0,
-        )
-        plan = replace(plan, launch=launch, hold_us=0)
     return replace(plan, metrics={**plan.metrics, "error": Metric("lower", halt_above=fleet.limit)})
 
 

@@ -36,7 +36,7 @@ from switchback.agent.targets.rules import (
 from switchback.agent.targets.silence import Silence
 from switchback.agent.targets.state import UNSETTLED, Phase, State
 from switchback.agent.targets.target import Reading, Target, TargetDownError, TargetError
-from switchback.agent.targets.wants import asked, defaults_of, unaffected_by, wants_of
+from switchback.agent.targets.wants import asked, unaffected_by, wants_of
 from switchback.agent.targets.watchdog import Duty, Watch
 from switchback.clock import SECOND_US, Clock
 from switchback.node.stamper import Decision, due
@@ -245,8 +245,7 @@ class Driver:
 
     def _wanted(self, decisions: Mapping[str, Decision]) -> Wanted:
         member, now = self._membership, self._stream.now()
-        defaults = defaults_of(self._target.settings, self._stream.grant_state)
-        wanted = Wanted(frozenset(self._target.settings), defaults=defaults)
+        wanted = Wanted(frozenset(self._target.settings))
         if not self._last_watchdog:  # That would undo a treatment, and tell the ledger that none is pending.
             recorded = self._keeper.recorded(self._state.pending)
             wanted = wanted._replace(recorded=recorded, is_shared=self._observer.name_is_shared)

@@ -17,7 +17,6 @@
 8. A slow target is written at each of the schedule's restarts, flip or not, so both arms get the same ones.
 9. An arm that could delete what control keeps is never applied, unless the experiment's file allows that.
 10. While no process serves the target, no change arrives, and none is stuck. Its time starts once one does.
-11. Once a launch is handed over, its settings are the operator's as they are, and nothing is restored.
 """
 
 from collections.abc import Iterator
@@ -77,8 +76,6 @@ class Wanted(NamedTuple):
     """Restore, but forget nothing yet."""
     is_shared: bool = False
     """Another agent of its name runs, so a treatment that is already serving has its restore recorded."""
-    defaults: Settings = {}  # noqa: RUF012
-    """The values of launches that have been handed over."""
 
     @property
     def values(self) -> Settings:
@@ -124,7 +121,6 @@ def choose(state: State, wanted: Wanted, observed: Observed, now_us: int, conver
             state._replace(pending=state.pending.with_unsettled(state.settings_in(*UNSETTLED))), action
         )
 
-    state = _after_handovers(state, wanted)
     reading = observed if isinstance(observed, Reading) else None
     if reading:
         state = _after_reading(_after_others_asked(state, wanted, reading, now_us), wanted, reading, now_us)
@@ -164,18 +160,6 @@ def choose(state: State, wanted: Wanted, observed: Observed, now_us: int, conver
 def needs_no_reading(state: State, wanted: Wanted, now_us: int, converges_us: int) -> bool:
     """Whether control would be applied now, if the reading that is under way failed."""
     return choose(state, wanted, TargetError(), now_us, converges_us).action is Action.APPLY
-
-
-def _after_handovers(state: State, wanted: Wanted) -> State:
-    """A later experiment may have taken the setting on, with the new default or another as its control."""
-    control, taken = state.pending.control, wanted.values
-    left = {
-        n for n, default in wanted.defaults.items() if n not in taken and control.get(n, default) != default
-    }
-    if not left:
-        return state
-    pending = state.pending.keeping(control.keys() - left)
-    return state._replace(pending=pending, writes=among(pending.control, state.writes))
 
 
 def _before_apply(state: State, change: Change) -> State:

@@ -27,7 +27,7 @@ def wants_of(
 ) -> Iterator[Want]:
     """Of the experiments that drive it now, or have yet to start. `now_us` is fleet time."""
     for grant in grant_state.experiments:
-        if (decision := decisions.get(grant.name)) and not any(run.is_default for run in grant.runs):
+        if decision := decisions.get(grant.name):
             values = asked(settings, decision) if decision.stamp and decision.stamp.status in _DRIVING else {}
             if values or not (grant.halted or grant.start_us <= now_us):
                 treatments = tuple(among(settings, arm) for run in grant.runs for arm in run.settings[1:])
@@ -38,12 +38,6 @@ def wants_of(
                 yield Want(
                     grant.name, values, control, treatments, restart, _may_evict(grant, decision.stamp)
                 )
-
-
-def defaults_of(settings: Collection[str], grant_state: GrantState) -> Settings:
-    """The values of launches that have been handed over."""
-    runs = (run for grant in grant_state.experiments for run in grant.runs if run.is_default)
-    return among(settings, {name: value for run in runs for name, value in run.settings[0].items()})
 
 
 def _may_evict(grant: ExperimentGrant, stamp: Stamp | None) -> bool:

@@ -25,13 +25,12 @@ from switchback.ledger.seal import LATEST_FORMAT
 from switchback.metadata import audit_trail
 from switchback.metadata.checksums import DAMAGED
 from switchback.metadata.store import MAX_OPERATIONS, Expected, MetaStore, Outcome
-from switchback.schedule import changes, launching, quiet, rules
+from switchback.schedule import changes, quiet, rules
 from switchback.schedule.changes import MAX_RECORD_BYTES, Change, SetAsideChange
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.grant_size import fitted, fitted_rounding
 from switchback.schedule.grants import Schedule, frozen, opens_no_more, rounding
 from switchback.schedule.implied import with_implied, without_implied
-from switchback.schedule.launch import Served
 from switchback.schedule.pauses import Pause
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.screen import Step
@@ -400,29 +399,6 @@ class Catalog:
             )
         return await self._write(decide)
 
-    async def launch(
-        self, verdict: launching.ShipIt, stage_us: int | None, author: str, guard_us: int | None = None
-    ) -> ExperimentRecord:
-        def decide(now_us: int) -> tuple[dict[str, bytes], ExperimentRecord]:
-            record = launching.launch(self.records, verdict, stage_us, now_us, author, guard_us)
-            return self._record_put(record), record
-
-        await self._check_upgraded("launch", "an earlier release cannot read it")
-        return await self._write(decide)
-
-    async def advance_launch(self, name: str, stages: int, served: Served) -> None:
-        def decide(now_us: int) -> tuple[dict[str, bytes], None]:
-            return self._record_put(launching.advance(self.record_of(name), stages, served, now_us)), None
-
-        await self._write(decide)
-
-    async def hand_over(self, name: str, author: str) -> ExperimentRecord:
-        def decide(now_us: int) -> tuple[dict[str, bytes], ExperimentRecord]:
-            record = launching.hand_over(self.record_of(name), now_us, author)
-            return self._record_put(record), record
-
-        return await self._write(decide)
-
     async def note_rollback(self, known: Rollback, witness: str, answered_us: int) -> None:
         """Halt every experiment, and then write the key `rollback`, unless it has changed from `known`."""
         await self.read()
@@ -659,7 +635,7 @@ class Catalog:
 
     async def _completed(self, experiment: Experiment) -> Experiment:
         """With what the servers choose, as far as every server can read that."""
-        stored = self.records[experiment.name].tested.experiment if experiment.name in self.records else None
+        stored = self.records[experiment.name].experiment if experiment.name in self.records else None
         is_upgraded = not await self._of_earlier_releases()
         experiment = with_implied(experiment, stored) if is_upgraded else without_implied(experiment)
         return _laid_out(quiet.resolved(experiment, stored), stored, is_upgraded)

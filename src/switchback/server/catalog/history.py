@@ -45,7 +45,7 @@ async def keep_trimmed(meta: MetaStore) -> None:
 def _acts_in(record: ExperimentRecord) -> Iterator[Act]:
     name = record.name
     for version in record.versions:
-        action: Action = "launch" if version.experiment.launch else "edit" if version.previous else "create"
+        action: Action = "edit" if version.previous else "create"
         yield Act(version.created_us, version.author, action, name, describe_version(record, version))
     for each in record.set_asides:
         yield Act(each.created_us, each.author, "set_aside", name, each.described(record.experiment))

@@ -32,7 +32,7 @@ ITSELF = "switchback"
 
 def verdict_of_halt(record: ExperimentRecord) -> Verdict | None:
     """The verdict that an experiment has for good, if it halted itself."""
-    if record.trip and not record.launch:
+    if record.trip:
         return "harmful"
     return record.halting_verdict.given if record.halting_verdict else None
 
@@ -73,8 +73,6 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
     """The ids of those whose ends were not."""
     stopped_us: int | None = None
     """When a halt or a pause was announced, until its receipts are."""
-    launch_steps: int = 0
-    """How many were announced: the launch itself, each of its stages, and its handover."""
 
     @property
     def may_ship(self) -> bool:
@@ -84,7 +82,7 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
         self, record: ExperimentRecord, now_us: int, names: Mapping[str, str] = {}
     ) -> "Announced":
         """All that the history itself tells of. `names` are the credentials', by id."""
-        after = self.after_launch(record, now_us, names).after_start(record, now_us, names)
+        after = self.after_start(record, now_us, names)
         after = after.after_suspension(record, now_us)
         return after.after_pauses(record, now_us, names).after_halt(record, now_us, names)
 
@@ -100,27 +98,6 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
         return after._owing(
             "started", record, now_us, events.started(first.experiment, by), by=by, arms=first.experiment.arms
         )
-
-    def after_launch(self, record: ExperimentRecord, now_us: int, names: Mapping[str, str]) -> "Announced":
-        """Of stages that begin between two looks, only the last is told."""
-        if (launch := record.launch) is None:
-            return self
-        after = self
-        if not self.started:  # It ended so long ago that all this was forgotten.
-            told = Announced().after_changes(replace(record.tested, webhook=""), now_us)
-            after = replace(told, finished=True)
-        after = replace(after, verdict="better", headline=launch.headline)
-        block = record.experiment.block_at(min(now_us, record.halted_us or now_us))
-        begun = sum(stage.first_block <= block for stage in launch.stages)
-        if (steps := 1 + begun + (launch.handed_over_us is not None)) <= self.launch_steps:
-            return after
-        after = replace(after, launch_steps=steps)
-        if record.halted_us is not None:
-            return after
-        kind: Kind = "handed_over" if launch.handed_over_us else "launched"
-        author = record.versions[-1].author
-        by = ITSELF if self.launch_steps and kind == "launched" else names.get(author, author)
-        return after._owing(kind, record, now_us, events.launched(record, now_us), by=by)
 
     def after_suspension(self, record: ExperimentRecord, now_us: int) -> "Announced":
         """One that is too small to stand in the way of a verdict is not worth a message."""
@@ -211,8 +188,6 @@ class Announced(msgspec.Struct, frozen=True, kw_only=True):
     ) -> "Announced":
         """Call `after_changes` first, so that events keep their order."""
         before = self.after_halt(record, now_us)
-        if before.launch_steps:
-            return before  # The launch came while these results were worked out.
         if before.halted and record.halted_us is None:
             return before  # The halt came while these results were worked out.
         finished = all_sealed and record.halted_us is None

@@ -159,8 +159,6 @@ class Announcer:
         await asyncio.gather(*(_contained(partial(self._judge, each)) for each in self._dealt().values()))
 
     async def _judge(self, record: ExperimentRecord) -> None:
-        if record.launch:  # It gives no second verdict.
-            return
         basis = await self._findings.basis(record)
         if not basis.has_seals or basis.key == self.announced(record.name).judged:
             return
@@ -181,7 +179,7 @@ class Announcer:
 
 def _halts_now(record: ExperimentRecord, halting: HaltingVerdict, now_us: int) -> bool:
     """An edit counts only once it is in effect."""
-    if record.state(now_us) != "running" or record.launch:
+    if record.state(now_us) != "running":
         return False
     judged = record.version_at(halting.end_block - 1).experiment
     served = record.version_at(record.experiment.block_at(now_us)).experiment

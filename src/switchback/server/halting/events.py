@@ -19,8 +19,6 @@ Kind = Literal[
     "on_control",
     "verdict",
     "finished",
-    "launched",
-    "handed_over",
 ]
 
 

@@ -22,7 +22,6 @@ RELEASE = version("switchback-fleet")
 
 
 async def basis_of(record: ExperimentRecord, reader: Reader) -> Basis:
-    record = record.tested
     recent = (await reader.follower.snapshot(record.name, record.clusters())).recent
     end = sealed_everywhere(record, lambda cluster, _: recent.sealed_until.get(cluster, 0))
     key = f"{len(record.versions)} {record.halted_us} {end} {recent.late}" + " aside" * len(record.set_asides)
@@ -40,7 +39,7 @@ def beside(
     record: ExperimentRecord, catalog: Catalog, scopes: Iterable[Scope]
 ) -> tuple[tuple[ExperimentRecord, ...], frozenset[str]]:
     """The experiments that its verdict allows for, whoever asks, and the names that a reader may not see."""
-    others = overlapping(record.tested, catalog.records.values())
+    others = overlapping(record, catalog.records.values())
     teams = {scope for scope in scopes if not scope.is_whole and scope.covers_all(record.named_clusters())}
     return others, frozenset(
         each.name for each in others if not all(team.covers_all(each.named_clusters()) for team in teams)

@@ -92,5 +92,4 @@ def _is_scheduled(record: ExperimentRecord, cluster: str, at_us: int) -> bool:
     if not 0 <= block < record.blocks or (record.halted_us is not None and record.halted_us <= at_us):
         return False
     experiment = record.version_at(block).experiment
-    has_block = cluster in experiment.weights and not record.awaits_launch(block)
-    return has_block and bool(experiment.assignment()(cluster, block, 1)[0])
+    return cluster in experiment.weights and bool(experiment.assignment()(cluster, block, 1)[0])

@@ -139,8 +139,7 @@ class OnTreatment:
 
     def _arms_until(self, block: int) -> NDArray[np.int8]:
         if block not in self._blocks:
-            launch = self.version.experiment.launch  # Each of its versions has the arms of those before.
-            first = max((launch or self.version).first_block, block - _BLOCKS_BACK)
+            first = max(self.version.first_block, block - _BLOCKS_BACK)
             self._blocks = range(first, min(block + _BLOCKS_AHEAD, self._design.blocks))
             rows = b"".join(self._assignment(cluster, first, len(self._blocks)) for cluster in self.rows)
             self._arms = np.frombuffer(rows, np.int8).reshape(len(self.rows), -1)

@@ -81,8 +81,8 @@ class RecentBlocks:
         self._blocks = {block: window for block, window in self._blocks.items() if block >= first}
         for block in self._measurements.keys() - self._blocks.keys():
             del self._measurements[block]
-        if not self._blocks or self.version.experiment.is_screening or self.version.experiment.launch:
-            return None  # No coin gave a launch its arms.
+        if not self._blocks or self.version.experiment.is_screening:
+            return None
         arms, values = self._with_all_requests(first)
         trips = []
         for column, signal in enumerate(self._signals):

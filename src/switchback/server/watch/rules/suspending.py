@@ -122,7 +122,6 @@ class Suspender:
             index: self._cell(one) for index, one in enumerate(suspensions) if TRANSITIONS[stage_of(one)]
         }
         self.monitor.thresholds.wary[:] = False
-        self.monitor.thresholds.is_launched = self._experiment.launch is not None
         for index, cell in moving.items():
             if cell:
                 self._tell_monitor(suspensions[index], cell, now_us)

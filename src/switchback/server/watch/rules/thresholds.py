@@ -26,8 +26,6 @@ USUAL_S = 3600
 TREATED_WEIGHT = 1 / 12
 EARLIER_LEVELS = 3
 """In the last hour."""
-LAUNCHED_WEIGHT = 1 / 720
-"""In a launch no block on control brings the usual level back, so it takes a month to follow treatment."""
 LEAST_GAP = 0.1
 """Of the way to twice as bad. Noise is weighed against at least this, however near a limit is to usual."""
 WILD = 0.25
@@ -70,7 +68,6 @@ class Thresholds:
         self._pending_negative, self._harmed = np.zeros(shape), np.zeros(shape, bool)
         self._to_twice = np.full(shape, np.nan)
         """From what is usual to twice as bad."""
-        self.is_launched = False
         self.wary = np.zeros(shape, bool)
         """Harm may creep back. So its threshold stands a third as far out, from the last half hour's
         level."""
@@ -269,9 +266,7 @@ class Thresholds:
         distance = np.fmin(distance, np.where(erratic, np.fmax(2 * self.gap * reading[1], 3 * event), tame))
         total = np.where(np.isnan(expected), reading[0], reading[0].clip(expected - most, expected + most))
         slowly = treated[:, None] & self.measured
-        weight = np.where(
-            slowly, np.where(self.is_launched & ~self.traffic, LAUNCHED_WEIGHT, TREATED_WEIGHT), 1
-        )
+        weight = np.where(slowly, TREATED_WEIGHT, 1)
         self._pending[:3] += weight * ~outlier * np.array([total, *reading[1:]])
         self._pending[3] += weight * ~outlier * np.where(np.isnan(self.usual), 0, distance) ** 2
         self._pending[:, bad] = 0
