@@ -1,7 +1,7 @@
 """Makes a stored-VERSION.tar.gz. Run it with the Python of the release that is to be kept readable.
 
 It holds a killed server's data folder, and what that server answered. From 0.7.0 on it holds a backup too. No
-secret goes in: both have only hashes of tokens, and the one token that is known is TOKEN.
+secret goes in: both have only hashes of tokens, and the only tokens that are known are TOKEN and TEAM_TOKEN.
 """
 
 import inspect
@@ -23,7 +23,7 @@ from switchback.deploy.install import Install
 from switchback.ledger import seal
 from switchback.schedule.experiment import Experiment, Metric
 
-TOKEN = "not-a-secret"
+TOKEN, TEAM_TOKEN = "not-a-secret", "not-a-secret-either"
 SECOND_US = 1_000_000
 DRIVER = """
 import sys, time, switchback
@@ -106,6 +106,34 @@ def start_gauged(client: Client, install: Install, grid: Experiment, spool: Path
     return [exporter, command(install, "agent", "--cluster", "gauges", *scrape, *drive, "--state-dir", spool)]
 
 
+def start_team(client: Client, grid: Experiment, spool: Path) -> tuple[Client, "switchback.Node"]:
+    """What format 7 brought: a team, which screens candidates and has experiments that it will pause."""
+    issue = {"sha256": token_hash(TEAM_TOKEN), "role": "admin", "clusters": ["team-*"], "label": "team"}
+    client.post("/v1/credentials", issue)
+    team = Client(replace(client.config, admin_token=TEAM_TOKEN))
+    grid = replace(grid, weights={"team-01": 1})
+    candidates = {"control": {"size": 1}, "candidates": {"fast": {"size": 2}, "slow": {"size": 3}}}
+    for experiment in (
+        replace(grid, name="resumed"),
+        replace(grid, name="paused", block_us=3600 * SECOND_US, blocks=200),
+        replace(grid, name="screened", block_us=SECOND_US, washout_us=0, blocks=64, **candidates),
+    ):
+        team.post("/v1/experiments", {"experiment": experiment})
+    return team, switchback.connect(cluster="team-01", config=client.config, spool_dir=spool)
+
+
+def serve_team(team: Client, node: "switchback.Node", turn: int) -> None:
+    request = node.begin()
+    arm, *_ = map(request.arm, ("screened", "resumed", "paused"))
+    request.record(latency_ms={"fast": 8, "slow": 12}.get(arm, 10) + turn % 7 / 10, hit=turn % 2)
+    if turn == 100:
+        team.post("/v1/experiments/resumed/pause", {"reason": "a false alarm"})
+    if turn == 200:
+        team.post("/v1/experiments/resumed/resume", {})
+    if turn == 300:
+        team.post("/v1/experiments/paused/pause", {"reason": "an incident", "clusters": ["team-*"]})
+
+
 def command(install: Install, *arguments: object) -> subprocess.Popen:
     program = Path(sys.executable).with_name("switchback")
     return subprocess.Popen(
@@ -120,7 +148,7 @@ def fill(install: Install, spool: Path) -> dict[str, object]:
     finished = Experiment(
         name="finished",
         weights={"cache-01": 1},
-        start_us=time.time_ns() // 1000 + 5 * SECOND_US,
+        start_us=time.time_ns() // 1000 + 8 * SECOND_US,
         block_us=2 * SECOND_US,
         washout_us=SECOND_US // 2,
         blocks=14,
@@ -137,12 +165,15 @@ def fill(install: Install, spool: Path) -> dict[str, object]:
     drivers = start_drivers(client, install, finished, spool) if has_drivers else []
     gauges = start_gauged(client, install, finished, spool) if seal.LATEST_FORMAT >= 6 else []
     nodes = [switchback.connect(cluster="cache-01", config=install.config, spool_dir=spool) for _ in range(6)]
-    time.sleep(6)
+    team = start_team(client, finished, spool) if seal.LATEST_FORMAT >= 7 else None
+    time.sleep(max(0, finished.start_us / SECOND_US + 1 - time.time()))
     recorded, hits = 0, 0
     while time.time_ns() // 1000 < finished.start_us + 70 * SECOND_US:  # Long enough for a checkpoint.
         recorded, hits = recorded + 1, hits + (hit := recorded % 3 == 0)
         nodes[recorded % 6].begin().record(latency_ms=1 + recorded % 7 / 10, hit=int(hit))
         nodes[0].begin().arm("finished")  # The others never ask.
+        if team:
+            serve_team(*team, recorded)
         if recorded == 200:
             client.post("/v1/experiments/halted/halt")
         if recorded == 600 and drivers:
@@ -151,6 +182,9 @@ def fill(install: Install, spool: Path) -> dict[str, object]:
     assert all(node.flush(30) for node in nodes)
     paths = [f"/v1/experiments/{name}/blocks" for name in ("finished", "halted", "rate", "labelled")]
     paths += ["/v1/experiments/gauged/blocks"] * bool(gauges)
+    if team:
+        assert team[1].flush(30)
+        paths += [f"/v1/experiments/{name}/blocks" for name in ("resumed", "screened")]
     for driver in drivers + gauges:
         driver.kill()
         driver.wait()

@@ -19,10 +19,10 @@ from switchback.deploy.bundle import Server
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.ports import free_ports
 from tests.server.test_workers import until
-from tests.upgrade.make_stored import TOKEN
+from tests.upgrade.make_stored import TEAM_TOKEN, TOKEN
 from verification.harness.wall_clock import WallClock
 
-RELEASES = "0.1.0", "0.2.0", "0.3.0", "0.3.0-series", "0.4.0", "0.5.0", "0.6.0", "0.7.0"
+RELEASES = "0.1.0", "0.2.0", "0.3.0", "0.3.0-series", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"
 
 
 def within(old, new):
@@ -34,7 +34,26 @@ def within(old, new):
     return old == new
 
 
-@pytest.mark.parametrize(("release", "age_s"), [*((each, 86_400) for each in RELEASES), ("0.5.0", 600)])
+def check_the_team(client, cli):
+    """It sees its own experiments and no others, and its pauses and its screen are as it left them."""
+    team = Client(msgspec.structs.replace(client.config, admin_token=TEAM_TOKEN), patience_s=60)
+    listed = team.get("/v1/experiments")["experiments"]
+    assert sorted(each["name"] for each in listed) == ["paused", "resumed", "screened"]
+    for name, actions in ("paused", ["create", "pause"]), ("resumed", ["create", "pause", "resume"]):
+        assert [each["action"] for each in team.get(f"/v1/experiments/{name}/history")][
+            : len(actions)
+        ] == actions
+    assert team.get("/v1/experiments/resumed/results")["suspended_pairs"]
+    results = team.get("/v1/experiments/screened/results")
+    ranked = [(each["name"], each["status"]) for each in results["ranking"]["candidates"]]
+    assert ranked == [("fast", "winner"), ("slow", "trailed")]
+    for name in "resumed", "screened":
+        cli("audit", name)
+
+
+@pytest.mark.parametrize(
+    ("release", "age_s"), [*((each, 86_400) for each in RELEASES), ("0.5.0", 600), ("0.8.0", 600)]
+)
 def test_a_data_folder_opens_whole(release, age_s, install, cli, tmp_path):
     """After a short stop a lone server believes its wall clock, and after a long one it resumes its own."""
     install.folder.mkdir()
@@ -85,21 +104,29 @@ def test_a_data_folder_opens_whole(release, age_s, install, cli, tmp_path):
         assert re.search(r"killed[^.]* MAY BE LEFT ON TREATMENT", concerns), concerns
         cli("mark", "pool", "killed", "--gone")
         assert "killed" not in cli("status", check=False).stdout
+    if release >= "0.8.0":
+        check_the_team(client, cli)
+        assert "an incident" in " ".join(each["text"] for each in client.get("/v1/status")["attention"])
+        assert cli("resume", "paused").stdout.startswith("Resumed paused")
     cli("export", "open", tmp_path / "export")
     rows = sum(pq.read_metadata(file).num_rows for file in (tmp_path / "export" / "raw").rglob("*.parquet"))
     assert rows == expected["recorded"]
 
 
-def test_a_backup_restores_whole(install, cli, tmp_path):
-    with tarfile.open(Path(__file__).with_name("stored-0.7.0.tar.gz")) as archive:
+@pytest.mark.parametrize("release", ["0.7.0", "0.8.0"])
+def test_a_backup_restores_whole(release, install, cli, tmp_path):
+    with tarfile.open(Path(__file__).with_name(f"stored-{release}.tar.gz")) as archive:
         archive.extractall(tmp_path, filter="data")
     expected = json.loads((tmp_path / "s1/expected.json").read_text())
     cli("restore", tmp_path / "backup", install.folder)
     client = Client(patience_s=60)
-    for name in "finished", "halted", "rate", "labelled", "gauged":
-        path = f"/v1/experiments/{name}/blocks"
-        assert within(expected["answers"][path], client.get(path)), path
-        cli("audit", name)
+    sealed = {path: answer for path, answer in expected["answers"].items() if path.endswith("/blocks")}
+    assert len(sealed) >= 5
+    for path, answer in sealed.items():
+        assert within(answer, client.get(path)), path
+        cli("audit", path.split("/")[-2])
+    if release >= "0.8.0":
+        check_the_team(client, cli)
     cli("export", "open", tmp_path / "export")
     rows = sum(pq.read_metadata(file).num_rows for file in (tmp_path / "export" / "raw").rglob("*.parquet"))
     assert rows == expected["recorded"]
