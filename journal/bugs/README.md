@@ -141,6 +141,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After a restore, `halt` exited with 0 while the fleet ran treatment](halt-after-a-restore.md)
 - [A confirmed halt was named again while its successor changed the same setting](halt-blamed-for-its-successor.md)
 - [`halt` forgets a server, or waits for a hung `--read`](halt-forgets-a-target.md)
+- [`halt` gave no time to an owner that changed late in its wait](halt-gave-a-late-owner-no-time.md)
 - [After a restore, `halt` passed over a cluster that a lost edit had added](halt-misses-a-cluster-added-after-the-backup.md)
 - [`halt` exited with 0 over a cache on treatment](halt-over-a-cache-on-treatment.md)
 - [A report of `halt` exiting with 0 over a node that had just frozen (not reproduced)](halt-over-a-node-that-had-just-frozen.md)

@@ -1,4 +1,9 @@
-"""Waiting for nodes and targets to confirm a halt or a pause, and naming those that do not."""
+"""Waiting for nodes and targets to confirm a halt or a pause, and naming those that do not.
+
+1. Each kind of exposure gets its patience from when it appeared, and not from when the wait began. So an
+   owner that changes late in the wait hides no node's name, and its agents have time to reach the new one.
+2. The whole wait ends after _LONGEST_S.
+"""
 
 import time
 from collections.abc import Callable, Sequence
@@ -57,8 +62,9 @@ def _receipts(client: Client, token: str, **query: object) -> Receipts:
 
 
 def _awaited(client: Client, name: str, ask: Callable[[], Receipts]) -> Receipts:
-    began_s = time.monotonic()
+    began_s, pending_since_s = time.monotonic(), dict[str, float]()
     while True:
+        asked_s = time.monotonic()
         try:
             receipts = ask()
         except SwitchbackError as error:
@@ -67,8 +73,11 @@ def _awaited(client: Client, name: str, ask: Callable[[], Receipts]) -> Receipts
                 {name: [Exposure("cluster", "", "", text, not isinstance(error, InputError))]}
             )
         pending = {each.kind for its in receipts.exposures.values() for each in its if each.pending}
-        if not pending or time.monotonic() - began_s > (
-            _LONGEST_S if "nodes" in pending else CONFIRM_WITHIN_S
+        pending_since_s = {kind: pending_since_s.get(kind, asked_s) for kind in pending}
+        now_s = time.monotonic()
+        if now_s - began_s > _LONGEST_S or all(
+            kind != "nodes" and now_s - since_s > CONFIRM_WITHIN_S
+            for kind, since_s in pending_since_s.items()
         ):
             return receipts
         if "cluster" in pending:
