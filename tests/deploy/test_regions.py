@@ -17,17 +17,17 @@ from switchback.deploy.zones import dealt
 
 SERVERS = servers_of("switchback", "lab", 3)
 IN_REGIONS = dealt(SERVERS, ["eu/a", "us/a", "ap/a"])
-OLD_SDK = Path(__file__).parents[1] / "upgrade/sdk-0.5.0.tar.gz"
 
 
-def key_in_the_last_release(path):
-    with tarfile.open(OLD_SDK) as archive:
+def key_in(release, path):
+    with tarfile.open(Path(__file__).parents[1] / f"upgrade/sdk-{release}.tar.gz") as archive:
         program = archive.extractfile("src/switchback/config.py").read().decode()
     program += f"print(install_key(load_config({str(path)!r}).authority))"
     return subprocess.check_output([sys.executable, "-c", program], text=True).strip()
 
 
-def test_nodes_of_the_last_release_read_the_file_and_find_their_spools(tmp_path, monkeypatch):
+@pytest.mark.parametrize("release", ["0.5.0", "0.8.0"])
+def test_nodes_of_earlier_releases_read_the_file_and_find_their_spools(release, tmp_path, monkeypatch):
     monkeypatch.setattr(rotation, "_settled", Install.manifest)
     make_bundles(install := Install(tmp_path / "prod"), SERVERS)
     key = install_key(install.config.authority)
@@ -35,7 +35,7 @@ def test_nodes_of_the_last_release_read_the_file_and_find_their_spools(tmp_path,
     make_bundles(install, IN_REGIONS)
     for _ in range(4):
         config = install.config
-        assert key_in_the_last_release(install.config_path) == install_key(config.authority) == key
+        assert key_in(release, install.config_path) == install_key(config.authority) == key
         assert config.regions_by_address == dict(zip(config.ingest, ["eu", "us", "ap"], strict=True))
         rotation.rotate_certificates(install)
 

@@ -1,4 +1,4 @@
-"""Nodes of earlier releases go on reporting to today's servers.
+"""Nodes of the last release go on reporting to today's servers, and spools of any release are delivered.
 
 Each sdk-VERSION.tar.gz is a `git archive` of that release: pyproject.toml, sdk/, and the sources of the SDK.
 """
@@ -8,9 +8,8 @@ import signal
 import subprocess
 import sys
 import tarfile
-import time
 import zipfile
-from datetime import UTC, datetime
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -20,15 +19,15 @@ import switchback
 from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
 from switchback.deploy.remote import not_working
-from tests.creating import TOO_LATE
-from tests.waiting import until
+from tests.waiting import strike, until
 
+LAST_RELEASE = "0.8.0"
 NODES, ROWS = 30, 10
 PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
 FILE = """
 name = "e"
 clusters = ["a", "b", "c"]
-start = {start}
+start = "now"
 block = "4s"
 washout = "0s"
 duration = "400s"
@@ -45,7 +44,8 @@ nodes = [switchback.connect("abc"[number % 3]) for number in range({NODES})]
 assert all(node.wait_ready(90) for node in nodes)
 
 def statuses():
-    return {{stamp.status.name for node in nodes for stamp in node.begin().stamps}}
+    # A node whose clock has not reached the start has no stamp, and shows here as empty text.
+    return {{" ".join(stamp.status.name for stamp in node.begin().stamps) for node in nodes}}
 
 for line in sys.stdin:
     end_s = time.monotonic() + 60
@@ -73,7 +73,7 @@ KILLED = f"""
 import os, time, switchback
 node = switchback.connect("b")
 assert node.wait_ready(90)
-while not node.begin().stamps:
+while [stamp.status.name for stamp in node.begin().stamps] != ["CONFIRMED"]:
     time.sleep(0.05)
 for _ in range({ROWS}):
     node.begin().record(x=1)
@@ -92,14 +92,20 @@ def built(release, tmp_path):
 
 
 def create(cli, tmp_path, monkeypatch):
-    def try_once():
-        start = datetime.fromtimestamp(int(time.time()) + 6, UTC).isoformat()
-        (tmp_path / "e.toml").write_text(FILE.format(start=start))
-        done = cli("create", tmp_path / "e.toml", check=False)
-        return TOO_LATE not in done.stderr and done
-
     monkeypatch.setenv("SWITCHBACK_SPOOL", str(tmp_path / "spools"))
-    until(try_once).check_returncode()
+    (tmp_path / "e.toml").write_text(FILE)
+    cli("create", tmp_path / "e.toml")
+
+
+@contextmanager
+def frozen_if(is_frozen, app):
+    """Its nodes then send no receipt."""
+    if is_frozen:
+        strike(app, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        app.send_signal(signal.SIGCONT)
 
 
 def test_a_shared_callback_is_kept_on_control_and_a_dead_node_s_spool_is_delivered(
@@ -134,8 +140,9 @@ def test_a_shared_callback_is_kept_on_control_and_a_dead_node_s_spool_is_deliver
     until(lambda: "on_flip" not in advice())
 
 
-def test_a_spool_of_the_last_release_is_delivered(one_server, cli, tmp_path, monkeypatch):
-    old_sdk = built("0.7.0", tmp_path)
+@pytest.mark.parametrize("release", ["0.7.0", "0.8.0"])
+def test_a_dead_node_s_spool_is_delivered(release, one_server, cli, tmp_path, monkeypatch):
+    old_sdk = built(release, tmp_path)
     create(cli, tmp_path, monkeypatch)
     assert subprocess.run([sys.executable, "-c", KILLED], cwd=old_sdk).returncode == -signal.SIGKILL
     with switchback.connect("b"):
@@ -143,12 +150,9 @@ def test_a_spool_of_the_last_release_is_delivered(one_server, cli, tmp_path, mon
         until(lambda: sum(sum(astuple(each.counts)) for each in sealed_blocks(client, "e")) == ROWS)
 
 
-@pytest.mark.parametrize(("release", "unheard"), [("0.5.0", "abc"), ("0.7.0", "")])
-def test_they_report_through_failovers_and_hear_a_halt(
-    release, unheard, three_servers, cli, tmp_path, monkeypatch
-):
-    """Those of 0.5.0 send no receipt for it."""
-    old_sdk = built(release, tmp_path)
+@pytest.mark.parametrize("unheard", ["abc", ""])
+def test_they_report_through_failovers_and_hear_a_halt(unheard, three_servers, cli, tmp_path, monkeypatch):
+    old_sdk = built(LAST_RELEASE, tmp_path)
     create(cli, tmp_path, monkeypatch)
     with subprocess.Popen([sys.executable, "-c", PROGRAM], cwd=old_sdk, **PIPES) as app:
 
@@ -164,7 +168,8 @@ def test_they_report_through_failovers_and_hear_a_halt(
         until(lambda: not not_working(three_servers.bundle("s1").tls(), three_servers.manifest().servers))
         three_servers.kill("s2")
         assert acknowledged_once("CONFIRMED") == 3 * NODES * ROWS
-        halted = cli("halt", "e", "--json", check=False)
+        with frozen_if(unheard, app):
+            halted = cli("halt", "e", "--json", check=False)
         named = [(each["kind"], each["cluster"]) for each in json.loads(halted.stdout)["exposures"]]
         assert (halted.returncode, named) == (int(bool(unheard)), [("nodes", each) for each in unheard])
         assert acknowledged_once("HALTED") == 3 * NODES * ROWS
@@ -177,10 +182,9 @@ def test_they_report_through_failovers_and_hear_a_halt(
     assert not any(seal["missing"] for seal in seals())
 
 
-def test_those_of_the_last_release_obey_a_pause_and_its_end_and_confirm_nothing(
-    one_server, cli, tmp_path, monkeypatch
-):
-    old_sdk = built("0.7.0", tmp_path)
+@pytest.mark.parametrize("unheard", ["abc", ""])
+def test_they_obey_a_pause_and_its_end(unheard, one_server, cli, tmp_path, monkeypatch):
+    old_sdk = built(LAST_RELEASE, tmp_path)
     create(cli, tmp_path, monkeypatch)
     with subprocess.Popen([sys.executable, "-c", PROGRAM], cwd=old_sdk, **PIPES) as app:
 
@@ -189,8 +193,10 @@ def test_those_of_the_last_release_obey_a_pause_and_its_end_and_confirm_nothing(
             assert app.stdout.readline()
 
         wait_for("CONFIRMED")
-        paused = cli("pause", "e", "--reason", "paged", check=False)
-        assert paused.returncode == 1 and paused.stderr.count(f"reached {NODES // 3} nodes of") == 3
+        with frozen_if(unheard, app):
+            paused = cli("pause", "e", "--reason", "paged", check=False)
+        named = paused.stderr.count(f"reached {NODES // 3} nodes of")
+        assert (paused.returncode, named) == (int(bool(unheard)), len(unheard)), paused.stderr
         wait_for("SUSPENDED")
         cli("resume", "e")
         wait_for("CONFIRMED")
