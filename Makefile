@@ -5,7 +5,7 @@ C_SOURCES := $(wildcard src/switchback/*/*.c)
 # Workers for the tests on the wall clock: one for each core, up to this many. Each starts servers of its own,
 # and those beyond the sixteenth wait while the machine is busy: see tests/room.py.
 MAX_WORKERS ?= 30
-TOOLS := etcd valkey seaweedfs promtool prometheus alertmanager sign-in-provider victoria-metrics kubernetes browsers node-example newest-python free-threaded-python
+TOOLS := etcd valkey seaweedfs promtool prometheus alertmanager victoria-metrics kubernetes browsers node-example newest-python free-threaded-python
 
 .PHONY: demo test go go-check go-example java newest-java tomcat java-check java-example pytest compiled-tests lint sanitize install $(TOOLS) nats valkey-example prometheus-example kubernetes-example lock clean
 
@@ -121,10 +121,6 @@ node-example: install .tools/node
 	ln -sf ../../.tools/node $(BIN)/node
 	PATH="$$(dirname "$$(realpath .tools/node)"):$$PATH"; \
 		for each in node valkey; do (cd examples/$$each && npm ci --silent --ignore-scripts) || exit; done
-
-# An OpenID Connect provider, through which the page's tests sign in.
-sign-in-provider: node-example
-	cd tests/web/provider && PATH="$$(dirname "$$(realpath ../../../.tools/node)"):$$PATH" npm ci --silent --ignore-scripts
 
 .tools/node:
 	scripts/get-tool.sh .tools node

@@ -72,6 +72,6 @@ async def test_a_sender_that_hangs_is_ended(listener, monkeypatch):
 def test_no_process_of_a_server_starts_with_these_libraries():
     modules = ", ".join(f"switchback.server.{name}" for name in ("app", "owner_process", "reader_process"))
     script = (
-        f"import sys, {modules}; print(sorted({{'apprise', 'authlib', 'requests'}} & sys.modules.keys()))"
+        f"import sys, {modules}; print(sorted({{'apprise', 'requests'}} & sys.modules.keys()))"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "[]\n"

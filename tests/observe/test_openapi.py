@@ -90,7 +90,6 @@ def test_the_server(one_server, tmp_path):
     api.ask("POST", ROOT + "/halt", name="e")
     api.ask("POST", "/v1/retention", {"keep_us": None})
     api.ask("POST", "/v1/homes", {"homes": {}})
-    api.ask("POST", "/v1/provider", {"provider": None})
     api.ask("POST", "/v1/clock", {})
     _, issued = api.ask("POST", "/v1/credentials", {"sha256": token_hash("one"), "role": "reader"})
     api.ask("POST", "/v1/credentials/{id}/rotate", {"sha256": token_hash("two")}, id=issued["id"])

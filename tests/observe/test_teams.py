@@ -11,7 +11,7 @@ from tests.waiting import until
 
 PAGES = "experiments", "fleet", "experiments/{name}", "clusters/{cluster}"
 PAGES += ("experiments/{name}/clusters/{cluster}/blocks/{block}",)
-FOR_THE_INSTALL = "/v1/clock", "/v1/homes", "/v1/credentials", "/v1/provider", "/v1/backup", "/metrics"
+FOR_THE_INSTALL = "/v1/clock", "/v1/homes", "/v1/credentials", "/v1/backup", "/metrics"
 
 
 def file_of(folder, name, *clusters, duration="1h"):

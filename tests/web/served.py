@@ -12,8 +12,8 @@ only_chromium = pytest.mark.parametrize("page", ["chromium"], indirect=True)
 
 
 def sign_in(page, token):
-    page.get_by_label("Token").fill(token)
-    page.get_by_role("button", name="Sign in", exact=True).click()
+    page.get_by_label("Reader's token").fill(token)
+    page.get_by_role("button", name="Sign in").click()
 
 
 def planned(name, clusters, start_in_s, **changes):

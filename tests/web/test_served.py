@@ -148,7 +148,7 @@ def test_a_reader_follows_a_stuck_block_to_its_seal(one_server, page, cli, tmp_p
         expect(page.locator("main")).to_be_empty()
     page.get_by_role("button", name="Sign out").click()
     page.reload()
-    expect(page.get_by_label("Token")).to_be_visible()
+    expect(page.get_by_label("Reader's token")).to_be_visible()
 
 
 @pytest.fixture

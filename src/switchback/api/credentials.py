@@ -30,7 +30,6 @@ class CredentialView(msgspec.Struct, frozen=True):
     label: str
     created_us: int
     expires_us: int | None
-    group: str = ""
 
 
 class Initialization(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

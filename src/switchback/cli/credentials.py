@@ -18,7 +18,7 @@ from switchback.api.credentials import (
     token_hash,
 )
 from switchback.cli.client import Client, segment
-from switchback.cli.output import clean, json_option, note, print_json, print_table, say
+from switchback.cli.output import json_option, note, print_json, print_table, say
 from switchback.config import ClientConfig
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule.durations import format_duration, format_second, parse_duration_us
@@ -41,28 +41,11 @@ def credentials() -> None:
     "--cluster", "clusters", multiple=True, help="Limit it to these clusters; * is any text. May be repeated."
 )
 @click.option("--label", default="", help="Who or what it is for.")
-@click.option(
-    "--group",
-    metavar="NAME",
-    help="Make no token, and give the role to that group's people when they sign in.",
-)
 @out_option
 @json_option
-def issue(
-    role: str, clusters: tuple[str, ...], label: str, group: str | None, out: Path | None, as_json: bool
-) -> None:
+def issue(role: str, clusters: tuple[str, ...], label: str, out: Path | None, as_json: bool) -> None:
     """Make a credential. Its token is shown once."""
     client = Client()
-    if group is not None:
-        if out or not group:
-            raise InputError("--group needs a name, and makes no token for --out.")
-        body = {"sha256": token_hash(new_token()), "role": role, "clusters": clusters, "label": label}
-        new = client.post("/v1/credentials", body | {"group": group}, type=CredentialView)
-        if as_json:
-            return print_json(new)
-        return say(
-            f"Issued the {role} credential {new.id}, for people of {clean(group)} who sign in from now on."
-        )
     with _fresh_token(client, role, out) as token:
         body = {"sha256": token_hash(token), "role": role, "clusters": clusters, "label": label}
         new = client.post("/v1/credentials", body, type=CredentialView)
@@ -90,7 +73,7 @@ def list_credentials(as_json: bool) -> None:
     print_table(
         ("ID", "ROLE", "STATE", "CLUSTERS", "LABEL"),
         (
-            (one.id + " *" * (one.id in mine), one.role, _state(one), " ".join(one.clusters), _label(one))
+            (one.id + " *" * (one.id in mine), one.role, _state(one), " ".join(one.clusters), one.label)
             for one in views
         ),
     )
@@ -145,10 +128,6 @@ def revoke(credential_id: str, as_json: bool) -> None:
 
 def _id(token: str) -> str:
     return token_hash(token)[:ID_DIGITS]
-
-
-def _label(view: CredentialView) -> str:
-    return f"{view.label} (group {view.group})".lstrip() if view.group else view.label
 
 
 def _state(view: CredentialView) -> str:

@@ -33,7 +33,6 @@ COMMANDS = {
     "homes": ("homes", "Keep clusters' raw measurements in their own regions."),
     "retention": ("retention", "Show or set how long raw measurements are kept."),
     "credentials": ("credentials", "Issue, list, rotate and revoke credentials."),
-    "sign-in": ("sign_in", "Let people sign in to the page through OpenID Connect."),
     "plan": ("plan", "Work out how long an experiment must run."),
     "create": ("experiments", "Create an experiment from a file."),
     "edit": ("experiments", "Change an experiment's future blocks."),

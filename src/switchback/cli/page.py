@@ -1,8 +1,8 @@
 """`page`: the web page on this machine's loopback address, where a browser needs no certificate.
 
-It checks the servers' certificates against the client configuration, and passes on only what the page asks.
+It checks the servers' certificates against the client configuration, and passes on only requests for pages.
 Other users of the machine can reach the port, so it takes a key that is made for this run, and never shows
-the configuration's token. Any other token is passed on, for the servers to judge.
+the reader's token. Any other token is passed on, for the servers to judge.
 """
 
 import contextlib
@@ -16,20 +16,13 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import click
 import msgspec
 
-from switchback.api.pauses import PartialPause
-from switchback.cli.client import Client, NoServerError, decode_answer, own_config
+from switchback.cli.client import Client, own_config
 from switchback.cli.output import say
 from switchback.config import ClientConfig
 from switchback.errors import InputError, SwitchbackError
-from switchback.schedule.views import PartialHalt
 from switchback.web import render
 
 _PAGE_PATH = re.compile(r"/v1/pages(/[\w:-][\w.:%-]*)+", re.ASCII)
-_RECEIPTS_PATH = re.compile(r"/v1/receipts\?[!-~]+")
-_ACT_PATH = re.compile(
-    r"/v1/(pause|experiments/[\w:%-][\w.:%-]*/(pause|resume|halt\?reason=[!-~]*))", re.ASCII
-)
-_MAX_BODY_BYTES = 1 << 16
 _LOOPBACK = re.compile(r"(127\.0\.0\.1|localhost|\[::1\])(:[0-9]+)?", re.IGNORECASE)
 """Any port will do, since a tunnel may have another."""
 _KEY_PREFIX = "page-"
@@ -43,7 +36,7 @@ _TIMEOUT_S = 12
 def page(port: int, no_browser: bool) -> None:
     """Open the web page in a browser, signed in and with no certificate warning. Runs until Ctrl-C."""
     config, key = own_config(), _KEY_PREFIX + secrets.token_urlsafe(24)
-    if not (token := config.admin_token or config.reader_token or config.halt_token):
+    if not (token := config.reader_token or config.admin_token):
         raise InputError("This command needs `reader_token` or `admin_token` in the client configuration.")
     try:
         server = ThreadingHTTPServer(("127.0.0.1", port), _handler(config, token, key))
@@ -57,11 +50,6 @@ def page(port: int, no_browser: bool) -> None:
         server.serve_forever()
 
 
-def _holds(answer: bytes) -> bool:
-    """Whether a server with no quorum has taken the pause or the halt."""
-    return bool(decode_answer(answer, PartialPause).pause or decode_answer(answer, PartialHalt).partial)
-
-
 def _handler(config: ClientConfig, token: str, key: str) -> type[BaseHTTPRequestHandler]:
     client = Client(config, _TIMEOUT_S, patience_s=0)
     fixed = {f"/assets/{name}": (kind, render.asset(name)) for name, kind in render.ASSETS.items()}
@@ -69,12 +57,6 @@ def _handler(config: ClientConfig, token: str, key: str) -> type[BaseHTTPRequest
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            self._answer()
-
-        def do_POST(self) -> None:
-            self._answer()
-
-        def _answer(self) -> None:
             host = self.headers.get("Host", "")
             if not _LOOPBACK.fullmatch(host) or self.headers.get("Origin") not in (None, f"http://{host}"):
                 return self._fail(HTTPStatus.FORBIDDEN, _OPEN)
@@ -87,25 +69,13 @@ def _handler(config: ClientConfig, token: str, key: str) -> type[BaseHTTPRequest
             is_key = secrets.compare_digest(given, key)
             if given.startswith(_KEY_PREFIX) and not is_key:
                 return self._fail(HTTPStatus.UNAUTHORIZED, f"This address is from an earlier run. {_OPEN}")
-            self._pass_on(token if is_key else given)
-
-        def _pass_on(self, token: str) -> None:
-            acts, length = self.command == "POST", self.headers.get("Content-Length", "0")
-            paths = (_ACT_PATH,) if acts else (_PAGE_PATH, _RECEIPTS_PATH)
-            if not any(each.fullmatch(self.path) for each in paths):
+            if not _PAGE_PATH.fullmatch(self.path):
                 return self._fail(HTTPStatus.NOT_FOUND, "There is no such page.")
-            if not (re.fullmatch("[0-9]{1,9}", length) and int(length) <= _MAX_BODY_BYTES):
-                return self._fail(HTTPStatus.BAD_REQUEST, "The request's body is too long.")
-            body = self.rfile.read(int(length)) if acts else None
             try:
-                status, answer = client.ask_any(self.command, self.path, body, token, urgent=acts)
+                status, answer = client.ask_any("GET", self.path, None, token if is_key else given)
             except SwitchbackError as error:
-                answers = error.answers.values() if acts and isinstance(error, NoServerError) else ()
-                if holding := next(filter(_holds, answers), None):
-                    return self._send(HTTPStatus.SERVICE_UNAVAILABLE, "application/json", holding)
                 return self._fail(HTTPStatus.SERVICE_UNAVAILABLE, str(error).partition("\n")[0])
-            is_page = status == HTTPStatus.OK and _PAGE_PATH.fullmatch(self.path)
-            self._send(status, "text/html" if is_page else "application/json", answer)
+            self._send(status, "text/html" if status == HTTPStatus.OK else "application/json", answer)
 
         def _fail(self, status: int, why: str) -> None:
             self._send(status, "application/json", msgspec.json.encode({"error": why}))
@@ -116,7 +86,7 @@ def _handler(config: ClientConfig, token: str, key: str) -> type[BaseHTTPRequest
                 "Content-Type": f"{kind}; charset=utf-8",
                 "Content-Length": len(body),
             }
-            if kind == "text/html" and self.path not in fixed:
+            if status == HTTPStatus.OK and self.path not in fixed:
                 headers["Switchback-Page"] = "page"
             with contextlib.suppress(ConnectionError):
                 self.send_response(status)

@@ -38,7 +38,6 @@ from switchback.server.http import (
     peer_halts,
     retention,
     shards,
-    sign_in,
     status,
     time,
 )
@@ -137,7 +136,6 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             *once_copied(copier, changing),
             *peer_halts.routes(core.halts),
             *reader.routes(),
-            *sign_in.setting_routes(core.catalog, meta),
             *history.routes(core.catalog, meta),
             *backup.routes(core.catalog, meta, segments, settings.install, None if settings.s3 else disk),
             *init.routes(core.catalog, SteadyClock(), settings.await_restore),

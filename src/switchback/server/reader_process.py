@@ -18,7 +18,7 @@ from switchback.segments.replicated.https import ROOT
 from switchback.segments.store import Peer
 from switchback.server.core import ReaderCore
 from switchback.server.fleet_time.steady_clock import SteadyClock
-from switchback.server.http import about, blocks, findings, pages, peer_halts, sign_in, totals
+from switchback.server.http import about, blocks, findings, pages, peer_halts, totals
 from switchback.server.http.looks import ServerSurvey
 from switchback.server.process import Process, identity
 from switchback.server.results import excerpts
@@ -84,7 +84,6 @@ async def read(settings: ServerSettings) -> None:
             web.post(f"{ROOT}/{excerpts.PATH}", give_excerpts),
             *blocks.routes(catalog, reader, owners, scans, stand_ins),
             *totals.routes(catalog, meta, segments),
-            *sign_in.routes(catalog, meta, settings.server_token),
             *pages.routes(catalog, meta, reader, owners, survey),
             *findings.routes(catalog, reader, stand_ins),
         ]

@@ -25,7 +25,6 @@ ASSETS = {
     "style.css": "text/css",
     "grid.js": "text/javascript",
     "app.js": "text/javascript",
-    "act.js": "text/javascript",
     "icon.svg": "image/svg+xml",
 }
 _LOCKED = "default-src 'none'; base-uri 'none'; form-action 'none'"

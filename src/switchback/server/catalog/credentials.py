@@ -29,7 +29,7 @@ from switchback.wire.messages import Hello
 
 FORMAT = formats.CREDENTIAL
 TEAM_FORMAT = formats.TEAM_CREDENTIAL
-"""Of a group's credential, or a person's that has clusters. An earlier release refuses it, as it must."""
+"""Of a person's credential that has clusters. An earlier release refuses it, so cannot ignore them."""
 MAX_CREDENTIALS = 1000
 """That work at one time."""
 MAX_GRACE_US = 90 * DEFAULT_GRACE_US
@@ -49,8 +49,6 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     expires_us: int | None = None
     """Set when it is rotated."""
     revoked: bool = False
-    group: str = ""
-    """If set, it has no token. People of that group get its rights when they sign in: see `people`."""
 
     @property
     def id(self) -> str:
@@ -62,7 +60,7 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 
     @property
     def runs_install(self) -> bool:
-        return self.role == "admin" and self.scope.is_whole and not self.group
+        return self.role == "admin" and self.scope.is_whole
 
     @property
     def lasting(self) -> bool:
@@ -71,9 +69,7 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     @property
     def name(self) -> str:
         """For people. Labels need not differ, so it has the id too."""
-        return " ".join(
-            filter(None, (self.label, self.group and f"group {self.group}", f"({self.role} {self.id})"))
-        )
+        return " ".join(filter(None, (self.label, f"({self.role} {self.id})")))
 
     def works(self, now: Interval | None) -> bool:
         if self.revoked or self.expires_us is None:
@@ -88,7 +84,7 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True, dict=True):
         if not self.works(now):
             state = "revoked" if self.revoked else "expired"
         return CredentialView(
-            self.id, self.role, state, self.clusters, self.label, self.created_us, self.expires_us, self.group
+            self.id, self.role, state, self.clusters, self.label, self.created_us, self.expires_us
         )
 
 
@@ -179,8 +175,9 @@ class Access:
         """The credential of a token that works now."""
         sha256 = token_hash(token)
         credential = self.credentials.get(sha256[:ID_DIGITS])
-        is_its = credential and not credential.group and secrets.compare_digest(credential.sha256, sha256)
-        return credential if credential and is_its and credential.works(self._now()) else None
+        if credential and secrets.compare_digest(credential.sha256, sha256) and credential.works(self._now()):
+            return credential
+        return None
 
     def admit(self, token: str, cluster: str) -> bool:
         """Whether a node may use this cluster. Ask again while it is connected: credentials end."""
@@ -225,8 +222,7 @@ class Access:
 
     def rotate(self, credential_id: str, sha256: str, now_us: int, grace_us: int) -> list[Credential]:
         """A new token with the same rights. The old one works for `grace_us` more."""
-        if (old := self.find(credential_id)).group:
-            raise InputError(f"{old.id} is a group's, and has no token. Revoke it, and issue another.")
+        old = self.find(credential_id)
         new = msgspec.structs.replace(old, sha256=sha256, created_us=now_us, expires_us=None, revoked=False)
         if not self.issue(new):
             if old.lasting:

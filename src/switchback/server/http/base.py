@@ -5,8 +5,6 @@ Under `/v1/`, GET takes a reader's or an admin's token and any other method an a
 anything else, so every server gives the same answer, and a revoked token stops working everywhere at once.
 Under `/peer/`, only the servers' own token works.
 
-A person who has signed in may read, and use only the routes that stop or resume treatment.
-
 A team's token covers only some clusters. It may use a route whose path names an experiment or a cluster that
 it covers, and one that is marked `open_to_teams`. Every other route refuses it, so a new one cannot leak.
 """
@@ -14,20 +12,18 @@ it covers, and one that is marked `open_to_teams`. Every other route refuses it,
 import asyncio
 import logging
 import secrets
-import time
 from collections import Counter
 from collections.abc import Callable, Iterable
-from typing import Any, Literal, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from switchback.api.credentials import Role, token_hash
+from switchback.api.credentials import token_hash
 from switchback.errors import FormatError, InputError, NotFoundError, SwitchbackError, UnavailableError
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.credentials import Credential
-from switchback.server.catalog.people import PERSON_PREFIX, People, Person
 from switchback.server.results.outliving import headers_of
 from switchback.service.bodies import read_body
 from switchback.service.http import json_response
@@ -43,11 +39,8 @@ H = TypeVar("H", bound=Callable[..., Any])
 RESPONSES = web.AppKey("responses", Counter[int])
 """How many, by status, to requests under `/v1/`."""
 _CALLER = web.RequestKey("caller", Credential)
-_PERSON = web.RequestKey("person", Person)
-_RESUMES = "resumes"
 _WORKS_OFFLINE = "works_offline"
 _OPEN_TO_HALT_ROLE = "open_to_halt_role"
-_OPEN_TO_NODES = "open_to_nodes"
 _STOPS_TREATMENT = "stops_treatment"
 _OPEN_TO_TEAMS = "open_to_teams"
 _PUBLIC = "public"
@@ -82,21 +75,6 @@ def works_offline(handler: H) -> H:
 
 def open_to_halt_role(handler: H) -> H:
     setattr(handler, _OPEN_TO_HALT_ROLE, True)
-    return handler
-
-
-def is_open_to_halt_role(handler: object) -> bool:
-    return hasattr(handler, _OPEN_TO_HALT_ROLE)
-
-
-def resumes(handler: H) -> H:
-    """Marks a handler that a person in a group of admins may use."""
-    setattr(handler, _RESUMES, True)
-    return handler
-
-
-def open_to_nodes(handler: H) -> H:
-    setattr(handler, _OPEN_TO_NODES, True)
     return handler
 
 
@@ -137,13 +115,6 @@ def caller(request: web.Request) -> Credential:
     return request[_CALLER]
 
 
-def caller_as(request: web.Request, role: Literal["halt", "admin"]) -> Credential | None:
-    """The credential with which the caller could stop, or resume. None if they could not."""
-    if _PERSON in request:
-        return request[_PERSON].acting_as(role)
-    return caller(request) if caller(request).role in (role, "admin") else None
-
-
 def require_admin(request: web.Request) -> None:
     if (role := caller(request).role) != "admin":
         raise web.HTTPForbidden(text=f"This needs an admin credential, and the token is a {role}'s.")
@@ -181,23 +152,12 @@ def _unauthorized(message: str) -> web.HTTPError:
     return web.HTTPUnauthorized(text=message, headers={"WWW-Authenticate": "Bearer"})
 
 
-def _acting(person: Person, request: web.Request) -> Credential:
-    handler, reads = request.match_info.handler, request.method in ("GET", "HEAD")
-    if not (reads or hasattr(handler, _STOPS_TREATMENT) or hasattr(handler, _RESUMES)):
-        raise web.HTTPForbidden(text="A sign-in can only read, pause, halt and resume. Use an admin's token.")
-    role: Role = "reader" if reads else "admin" if hasattr(handler, _RESUMES) else "halt"
-    if (credential := person.acting_as(role)) is None:
-        raise web.HTTPForbidden(text=f"No group of {person.name} has the role {role}.")
-    return credential
-
-
 class _Gate:
     def __init__(self, catalog: Catalog, server_token: str) -> None:
         if not server_token:
             raise ValueError("the server token is empty")
         self._catalog = catalog
         self._server_hash = token_hash(server_token)
-        self._people = People(catalog.access, server_token)
         self._reading = asyncio.Lock()
         self._next_read: asyncio.Task[None] | None = None
 
@@ -216,8 +176,8 @@ class _Gate:
         return await handler(request)
 
     async def _check_user(self, request: web.Request, token: str) -> None:
-        handler = request.match_info.handler
-        offline = hasattr(handler, _WORKS_OFFLINE) and self._identify(token) is not None
+        access, handler = self._catalog.access, request.match_info.handler
+        offline = hasattr(handler, _WORKS_OFFLINE) and access.identify(token) is not None
         halting = offline and hasattr(handler, _STOPS_TREATMENT)
         offline = halting or (offline and self._catalog.revision > 0)  # Or there is no last copy to show.
         try:
@@ -226,15 +186,11 @@ class _Gate:
         except (UnavailableError, TimeoutError):
             if not offline:
                 raise
-        if (credential := self._identify(token)) is None:
+        if (credential := access.identify(token)) is None:
             self._catalog.known_now()  # Without it a token in its grace fails here, but may work elsewhere.
-            if token.startswith(PERSON_PREFIX):
-                raise _unauthorized("Your sign-in has ended. Sign in again.")
             raise _unauthorized("The token is unknown, revoked or expired. Ask an admin for a new one.")
-        if isinstance(credential, Person):
-            request[_PERSON], credential = credential, _acting(credential, request)
         request[_CALLER] = credential
-        if credential.role == "node" and not hasattr(handler, _OPEN_TO_NODES):
+        if credential.role == "node":
             raise web.HTTPForbidden(
                 text="This needs a reader or admin credential, and the token is a node's."
             )
@@ -247,10 +203,6 @@ class _Gate:
             require_admin(request)
         if not (credential.scope.is_whole or is_open_to_teams(handler)):
             self._check_team(request)
-
-    def _identify(self, token: str) -> Credential | Person | None:
-        """A sign-in ends by the wall clock, so that it can stop treatment with no fleet time."""
-        return self._catalog.access.identify(token) or self._people.identify(token, time.time())
 
     def _check_team(self, request: web.Request) -> None:
         named, scope = request.match_info, caller(request).scope

@@ -24,8 +24,6 @@ class Issue(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     role: Role
     clusters: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_CLUSTERS)] = ()
     label: Annotated[str, msgspec.Meta(max_length=128)] = ""
-    group: Annotated[str, msgspec.Meta(max_length=256)] = ""
-    """For people who sign in. The token then works for nobody."""
 
 
 class Rotation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -54,7 +52,7 @@ def routes(catalog: Catalog) -> list[web.RouteDef]:
         """Accept the token that has this SHA-256."""
         _check_clusters(body)
         fields = msgspec.structs.asdict(body)
-        fields["format"] = TEAM_FORMAT if body.group or (body.clusters and body.role != "node") else FORMAT
+        fields["format"] = TEAM_FORMAT if body.clusters and body.role != "node" else FORMAT
         await catalog.change_credentials(
             lambda now_us: access.issue(Credential(**fields, created_us=now_us)), caller(request).id
         )
@@ -86,8 +84,6 @@ def routes(catalog: Catalog) -> list[web.RouteDef]:
 
 
 def _check_clusters(body: Issue) -> None:
-    if body.role == "node" and body.group:
-        raise InputError("Nodes do not sign in. Give a group the role reader, halt or admin.")
     if body.role == "node" and not body.clusters:
         raise InputError("A node's credential works only for its clusters. Name them, or use '*' for all.")
     check_patterns(body.clusters)

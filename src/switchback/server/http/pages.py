@@ -17,16 +17,7 @@ from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.history import events
 from switchback.server.catalog.scope import Scope
-from switchback.server.http.base import (
-    caller,
-    caller_as,
-    is_open_to_halt_role,
-    is_open_to_teams,
-    open_to_halt_role,
-    open_to_teams,
-    public,
-    works_offline,
-)
+from switchback.server.http.base import caller, is_open_to_teams, open_to_teams, public, works_offline
 from switchback.server.http.blocks import patiently, story_of
 from switchback.server.http.looks import ServerSurvey
 from switchback.server.http.routes import get
@@ -90,41 +81,18 @@ def routes(
             overview, found, record, now_us(), seals.late, attention, done, receipts
         )
 
-    def actions(request: web.Request, record: ExperimentRecord) -> list[str]:
-        """Those that would work."""
-        stops, lifts = caller_as(request, "halt"), caller_as(request, "admin")
-        if record.state(now_us()) not in ("waiting", "running"):
-            return []
-        clusters, pauses = [*record.named_clusters()], record.paused(now_us())
-        may_stop = stops and stops.scope.covers_any(clusters)
-        allowed = {
-            "pause": may_stop and all(each.clusters or each.ends_us for each in pauses),
-            "resume": pauses and lifts and lifts.scope.covers_all(clusters),
-            "halt": may_stop,
-        }
-        return [action for action, is_allowed in allowed.items() if is_allowed]
-
-    @open_to_halt_role
     @open_to_teams
     async def experiments(request: web.Request) -> web.Response:
-        """A `halt` token gets no verdicts, and no links."""
-        scope, reads = caller(request).scope, caller(request).role != "halt"
+        scope = caller(request).scope
         records = sorted(catalog.within(scope).records.values(), key=lambda record: -record.end_us)
-        look, at_us = await survey.look(records if reads else [], records, scope), now_us()
+        look, at_us = await survey.look(records, records, scope), now_us()
         rows = [listing.row(each, at_us, look.briefs.get(each.name), look.status) for each in records]
         return await _page(
-            "experiments",
-            rows=listing.ordered(rows, look.status.attention),
-            status=look.status,
-            now_us=at_us,
-            reads=reads,
-            actions={each.name: actions(request, each) for each in records},
+            "experiments", rows=listing.ordered(rows, look.status.attention), status=look.status, now_us=at_us
         )
 
     async def experiment(request: web.Request) -> web.Response:
-        view = await overview_of(request)
-        its = actions(request, catalog.record_of(view.summary.name))
-        return await _page("experiment", view=view, served=True, actions=its)
+        return await _page("experiment", view=await overview_of(request), served=True)
 
     async def block(request: web.Request) -> web.Response:
         record = catalog.record_of(request.match_info["name"])
@@ -176,14 +144,10 @@ def routes(
                 return await handler(request)
             except UnavailableError as error:
                 status = (await survey.look([], [], caller(request).scope)).status
-                response = await _page(
-                    "unavailable", status=status, why=str(error), may_stop=bool(caller_as(request, "halt"))
-                )
+                response = await _page("unavailable", status=status, why=str(error))
                 response.headers.update(headers_of(error))
                 return response
 
-        if is_open_to_halt_role(handler):
-            open_to_halt_role(handle)
         return web.get(f"/v1/pages/{path}", open_to_teams(handle) if is_open_to_teams(handler) else handle)
 
     return [

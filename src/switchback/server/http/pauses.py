@@ -21,7 +21,7 @@ from switchback.server.catalog.credentials import Credential
 from switchback.server.catalog.scope import Scope, check_patterns
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import AskedHalt, Halts, KnownExperiment, answering_in_time
-from switchback.server.http.base import caller, open_to_teams, resumes, stops_treatment
+from switchback.server.http.base import caller, open_to_teams, stops_treatment
 from switchback.server.http.routes import post
 from switchback.wording.format import listed
 
@@ -168,7 +168,6 @@ def routes(
         summaries = [Summary.of(record, catalog.known_now().middle_us)] if lifted else []
         return Resumed(summaries, list(_notes(record, lifted)))
 
-    @resumes
     async def resume(request: web.Request, body: ResumeRequest) -> Resumed:
         """Lift its pauses, or the stop that a restore made. A halt and the harm watch's suspensions stay."""
         return await lift(request.match_info["name"], caller(request), body.request)

@@ -86,7 +86,6 @@ class ReaderLink:
 
         return [
             *(web.get(path, pass_through) for path in READER_PATHS),
-            web.post("/v1/pages/sign-in/{step:start|finish}", pass_through),
             web.post(ROOT + "/findings/{finding:verdict|works|seen|excerpts}", for_peer),
         ]
 

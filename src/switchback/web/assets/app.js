@@ -6,8 +6,7 @@
   const RETRY_MS = 2000;
   const SLOW_MS = 5000;
   const TIMEOUT_MS = 20_000;
-  const HOME = location.origin + location.pathname;
-  const [main, nav, form, problem, provider] = ["main", "nav", "#sign-in", "#problem", "#provider"].map((s) => document.querySelector(s));
+  const [main, nav, form, problem] = ["main", "nav", "#sign-in", "#problem"].map((s) => document.querySelector(s));
   const listView = { search: "", order: "rank", only: "" };
   const tabs = new BroadcastChannel("token");
   let loading, timer, shownPath, shownAt;
@@ -34,43 +33,8 @@
     main.removeAttribute("aria-busy");
     nav.hidden = true;
     form.hidden = false;
-    document.querySelector("#act").close();
     form.token.focus();
     say(why);
-    ask("pages/sign-in").then((offer) => (provider.hidden = !offer.has_provider));
-  }
-
-  async function ask(path, body) {
-    try {
-      const options = { method: body ? "POST" : "GET", body: body && JSON.stringify(body), signal: AbortSignal.timeout(TIMEOUT_MS) };
-      return await (await fetch(`v1/${path}`, options)).json();
-    } catch {
-      return { error: "This server is not answering. Any other server has the same pages." };
-    }
-  }
-
-  async function goToProvider() {
-    provider.disabled = true;
-    const { url, state, verifier, error } = await ask("pages/sign-in/start", { redirect_uri: HOME });
-    provider.disabled = false;
-    if (error) return say(error);
-    sessionStorage.setItem("signing-in", JSON.stringify({ state, verifier, hash: location.hash }));
-    location.assign(url);
-  }
-
-  // Only the tab that began a sign-in can finish it, and only once.
-  async function backFromProvider(query) {
-    const begun = JSON.parse(sessionStorage.getItem("signing-in"));
-    const isOurs = begun?.state === query.get("state");
-    history.replaceState(null, "", HOME + (isOurs ? begun.hash : ""));
-    if (!isOurs) return sessionStorage.getItem("token") ? load() : signOut("That sign-in did not begin in this tab. Try again.");
-    sessionStorage.removeItem("signing-in");
-    if (!query.get("code")) return signOut(`The provider did not sign you in: ${query.get("error_description") ?? query.get("error")}`);
-    main.setAttribute("aria-busy", "true");
-    const { token, error } = await ask("pages/sign-in/finish", { redirect_uri: HOME, code: query.get("code"), verifier: begun.verifier });
-    if (!token) return signOut(error.replaceAll("`", ""));
-    sessionStorage.setItem("token", token);
-    load();
   }
 
   // Changes only what differs, so that focus, selected text, open sections and scrolling outlive a refresh.
@@ -176,8 +140,7 @@
         signal: AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MS)]),
       });
       const body = await response.text();
-      // A halt token may see the list, and no other page.
-      if (response.status === 401 || (response.status === 403 && path === "experiments")) return signOut(JSON.parse(body).error.replaceAll("`", ""));
+      if (response.status === 401 || response.status === 403) return signOut(JSON.parse(body).error.replaceAll("`", ""));
       // A path with .. could reach JSON, in which users' text is not escaped.
       if (response.headers.has("Switchback-Page")) show(path, body);
       else failure = response.ok ? "There is no such page." : JSON.parse(body).error.replaceAll("`", "");
@@ -219,15 +182,11 @@
       load();
     }
   });
-  const query = new URLSearchParams(location.search);
-  if (!sessionStorage.getItem("token") && !query.has("state")) tabs.postMessage({ asks: true });
+  if (!sessionStorage.getItem("token")) tabs.postMessage({ asks: true });
   document.querySelector("#sign-out").addEventListener("click", () => {
     tabs.postMessage({ signsOut: true });
     signOut("");
   });
-  provider.addEventListener("click", goToProvider);
   addEventListener("hashchange", load);
-  addEventListener("acted", load);
-  if (query.has("state")) backFromProvider(query);
-  else load();
+  load();
 }
