@@ -5,7 +5,7 @@ C_SOURCES := $(wildcard src/switchback/*/*.c)
 # Workers for the tests on the wall clock: one for each core, up to this many. Each starts servers of its own,
 # and those beyond the sixteenth wait while the machine is busy: see tests/room.py.
 MAX_WORKERS ?= 30
-TOOLS := etcd valkey seaweedfs promtool prometheus alertmanager victoria-metrics kubernetes browsers node-example newest-python free-threaded-python
+TOOLS := etcd valkey seaweedfs promtool prometheus victoria-metrics kubernetes browsers node-example newest-python free-threaded-python
 
 .PHONY: demo test go go-check go-example java newest-java tomcat java-check java-example pytest compiled-tests lint sanitize install $(TOOLS) nats valkey-example prometheus-example kubernetes-example lock clean
 
@@ -93,10 +93,7 @@ promtool: install .tools/promtool
 prometheus: install .tools/prometheus .tools/prometheus-redis-exporter
 	ln -sf ../../.tools/prometheus ../../.tools/prometheus-redis-exporter $(BIN)/
 
-alertmanager: install .tools/prometheus-alertmanager
-	ln -sf ../../.tools/prometheus-alertmanager $(BIN)/
-
-.tools/prometheus .tools/prometheus-redis-exporter .tools/prometheus-alertmanager:
+.tools/prometheus .tools/prometheus-redis-exporter:
 	scripts/get-tool.sh .tools $(@F)
 
 victoria-metrics: install .tools/victoria-metrics

@@ -1,5 +1,7 @@
 # Arms on dashboards, acting from the page, and results for managers
 
+*This feature was taken out before it was released. [The choice of a base](choice-of-base.md) says why, and how to bring it back.*
+
 ## The gauge
 
 From every server, 100 experiments on 600 clusters would be 1.6 million series at 27 servers. So only the server that an experiment is dealt to has its series, and queries take `max by`.

@@ -27,8 +27,6 @@ victoria-metrics)
     programs=$name debian_program=$name debian=$name conda="" wanted=VictoriaMetrics ;;
 prometheus-redis-exporter)
     programs="$name redis_exporter" debian_program=$name debian=$name conda="" wanted=redis_exporter ;;
-prometheus-alertmanager)
-    programs="$name alertmanager" debian_program=$name debian=$name conda="" wanted="Alertmanager 0.25 or later" ;;
 helm)
     programs=helm debian="" conda=kubernetes-helm wanted="Helm 3 or later" ask_version=version ;;
 kube-apiserver)
@@ -86,13 +84,7 @@ from_debian() {
     unpack_debian || return 1
     mv "$root"/usr/*bin/"$debian_program" "$root/$name"
     set -- "$root"/usr/lib/*-linux-*
-    if [ "$name" = prometheus-alertmanager ]; then
-        # Debian's build reads its templates from /usr/share, so it gets a view of its own.
-        cat >"$name" <<END && chmod +x "$name"
-#!/bin/sh
-exec unshare --map-root-user --mount sh -c 'mount --bind "\$0/usr/share" /usr/share && exec "\$0/$name" "\$@"' "$root" "\$@"
-END
-    elif [ -d "$1" ]; then
+    if [ -d "$1" ]; then
         printf '#!/bin/sh\nLD_LIBRARY_PATH="%s" exec "%s" "$@"\n' "$1" "$root/$name" >"$name" && chmod +x "$name"
     else
         mv "$root/$name" "$name" && rm -rf "$root"

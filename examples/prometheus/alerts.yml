@@ -109,12 +109,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The verdict on {{ $labels.experiment }} is harmful."
-      - alert: SwitchbackExperimentSuspended
-        expr: max by (job, experiment) (switchback_experiment_suspensions) > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "Treatment is suspended in {{ $labels.experiment }}, on a suspicion of harm."
       - alert: SwitchbackVerdictReady
         expr: >
           max by (job, experiment, verdict)

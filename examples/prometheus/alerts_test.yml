@@ -73,8 +73,6 @@ tests:
         values: 0x60 1x59
       - series: switchback_experiment_verdict{job="switchback", instance="s1", experiment="a", verdict="undecided"}
         values: 1x60 0x59
-      - series: switchback_experiment_suspensions{job="switchback", instance="s1", experiment="a"}
-        values: 0x29 1 0x29 1x59
       - series: switchback_experiment_verdict{job="switchback", instance="s1", experiment="b", verdict="better"}
         values: 0x60 1x59
       - series: switchback_experiment_verdict{job="switchback", instance="s1", experiment="c", verdict="withheld"}
@@ -111,7 +109,6 @@ tests:
           - {labels: '{alertname="SwitchbackCopiesShort"}', value: 1}
           - {labels: '{alertname="SwitchbackDataUnreadable"}', value: 1}
           - {labels: '{alertname="SwitchbackExperimentHarmful"}', value: 1}
-          - {labels: '{alertname="SwitchbackExperimentSuspended"}', value: 1}
           - {labels: '{alertname="SwitchbackVerdictReady"}', value: 1}
           - {labels: '{alertname="SwitchbackVerdictWithheld"}', value: 1}
           - {labels: '{alertname="SwitchbackHaltPartial"}', value: 1}

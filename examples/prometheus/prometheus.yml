@@ -6,11 +6,6 @@ global:
 rule_files:
   - alerts.yml
 
-alerting:
-  alertmanagers:
-    - static_configs:
-        - targets: ["alertmanager.example:9093"]
-
 scrape_configs:
   - job_name: switchback
     scheme: https

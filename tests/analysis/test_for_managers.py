@@ -13,9 +13,7 @@ from switchback.schedule.files import parse_experiment
 from switchback.schedule.implied import with_implied
 from switchback.schedule.plan import SLICES
 from switchback.schedule.versions import ExperimentRecord
-from switchback.server.halting.announcements import Announced
 from switchback.server.placement.formats import formats_needed
-from switchback.server.results.verdicts import judged
 from switchback.server.watch.rules.signals import signals_of
 from switchback.web import render
 from switchback.web.overview import findings, overview
@@ -146,16 +144,11 @@ def test_worth_is_the_effect_times_a_month_of_traffic_on_every_surface(capsys):
         " ".join(capsys.readouterr().out.split()),
         render.report(overview(findings(panel, record), record, plan.end_us, {})),
     )
-    told = judged(found)
-    verdict, headline, values = told.verdict, told.headline, told.values
-    (event,) = Announced().after_results(record, plan.end_us, "", verdict, headline, True, values).undelivered
-    for text in printed, html, event.text:
+    for text in printed, html:
         assert "The change in calls saves about 5,5" in text and "The change in fee costs about 69" in text
         assert "Cache team" in text
     assert "Does <LFU> keep more? · Owner: Cache team · https://wiki.example/a?b=1&c=2" in printed
     assert "Does &lt;LFU&gt; keep more?" in html and 'href="https://wiki.example/a?b=1&amp;c=2"' in html
-    assert (event.description, event.link) == (plan.description, plan.link)
-    assert [each.metric for each in event.values] == ["ms", "calls", "fee"]
     assert formats_needed(plan).keys() >= {
         "description",
         "owner",
@@ -173,7 +166,7 @@ def test_a_withheld_run_is_worth_nothing_yet(capsys):
     ]
     found = results(Panel.of(made), ExperimentRecord.begin(plan))
     show(found, False, False)
-    assert found.verdict == "withheld" and "EUR" not in capsys.readouterr().out and not judged(found).values
+    assert found.verdict == "withheld" and "EUR" not in capsys.readouterr().out
 
 
 @pytest.mark.parametrize(
@@ -197,24 +190,9 @@ def test_a_withheld_run_is_worth_nothing_yet(capsys):
         (MS, 'link = "javascript:alert(1)"', "link"),
         (MS, f'description = "{"x" * 501}"', "up to 500"),
         (MS, "owner = 7", "owner"),
-        (MS, 'webhook = "slack://a/b/c?template=/etc/passwd"', "slack://T000"),
-        (MS, 'webhook = ["https://a.example", "syslog://"]', "pagerduty://"),
-        (MS, 'webhook = "slack://xoxb-1-2"', "#channel"),
-        (MS, 'webhook = ["https://a.example b"]', "no spaces"),
     ],
 )
 def test_bad_fields_are_refused(metrics, top, said):
     with pytest.raises(InputError) as refusal:
         read(metrics, top)
     assert said in str(refusal.value)
-
-
-def test_a_file_takes_several_addresses():
-    addresses = [
-        "slack://T0/B0/x",
-        "slack://xoxb-1-2/#on-call",
-        "pagerduty://key@u+a_b?region=eu",
-        "http://a",
-    ]
-    file = FILE.format(top=f"webhook = {addresses}", metrics=MS)
-    assert parse_experiment(file.encode(), "f").webhook.split() == addresses

@@ -25,7 +25,6 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Location", self.server.url)
         self.end_headers()
-        self.wfile.write(b"ok")  # As Slack does.
 
     def log_message(self, *_: object) -> None:
         pass

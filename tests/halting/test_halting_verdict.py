@@ -47,7 +47,7 @@ class Rig:
         time = SimpleNamespace(now=self.catalog.now)
         core = SimpleNamespace(is_senior=True, healthy=True, catalog=self.catalog, time=time)
         core.can_store, core.is_dealt = True, lambda _: True
-        announcer = Announcer(core, self.world.store, self, None, "")
+        announcer = Announcer(core, self.world.store, self)
         await announcer._read()
         await announcer._judge_all()
         return announcer.announced(self.plan.name)
@@ -83,11 +83,7 @@ async def test_a_worse_treatment_halts_and_every_surface_says_why():
     concern = concerns.of_verdict(Summary.of(record, rig.world.now_us), "halted", "worse", after.headline)
     assert concern.urgent and concern.text == "eviction halted itself: its verdict was `worse`."
     events = (await rig.look()).undelivered
-    assert [(each.event, each.verdict) for each in events] == [
-        ("started", "undecided"),
-        ("verdict", "worse"),
-        ("halted", "worse"),
-    ]
+    assert [(each.event, each.verdict) for each in events] == [("verdict", "worse"), ("halted", "worse")]
 
 
 async def test_the_verdict_outlasts_later_seals_and_late_data():
@@ -191,7 +187,6 @@ async def test_a_loss_whose_verdict_is_withheld_halts_and_stays_withheld():
     assert found.headline.endswith("withheld because too many requests may have run the wrong arm.")
     events = (await rig.look()).undelivered
     assert [(each.event, each.verdict) for each in events] == [
-        ("started", "undecided"),
         ("verdict", "withheld"),
         ("halted", "withheld"),
     ]

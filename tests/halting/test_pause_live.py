@@ -11,7 +11,6 @@ from functools import partial
 import pytest
 
 from switchback.cli.client import Client
-from tests.halting.listener import listening
 from tests.waiting import until
 from verification.harness.creating import create_file_soon
 from verification.harness.etcd import signal_role
@@ -28,7 +27,6 @@ duration = "8h"
 settles_within = "100ms"
 seed = 1
 primary = "latency_ms"
-webhook = "{webhook}"
 arms.control.{name} = "old"
 arms.treatment.{name} = "new"
 metrics.latency_ms.better = "lower"
@@ -52,16 +50,14 @@ def test_everything_is_paused_in_an_incident_with_no_quorum_and_then_reaches_its
     incident, pager, client = tmp_path / "incident", tmp_path / "pager.toml", Client()
     cli("credentials", "issue", "halt", "--label", "on-call", "--out", pager)
     with ExitStack() as stack:
-        nodes, listener = {}, stack.enter_context(listening())
+        nodes = {}
         for cluster, name in ("a", "sound"), ("a", "frozen"), ("b", "other"):
             nodes[name] = stack.enter_context(
                 subprocess.Popen([sys.executable, "-c", NODE, cluster, name, incident])
             )
             stack.callback(nodes[name].kill)
         for name, cluster, block in ("eviction", "a", "1s"), ("pool", "b", "1h"):
-            create_file_soon(
-                partial(FILE.format, name=name, cluster=cluster, block=block, webhook=listener.url), 4
-            )
+            create_file_soon(partial(FILE.format, name=name, cluster=cluster, block=block), 4)
 
         def roster():
             return {each["node"] for cluster in "ab" for each in client.get(f"/v1/clusters/{cluster}/nodes")}
@@ -79,13 +75,7 @@ def test_everything_is_paused_in_an_incident_with_no_quorum_and_then_reaches_its
         named = {name: [each["name"] for each in its] for name, its in answer["exposures"].items()}
         assert named == {"eviction": ["frozen"], "pool": []}
 
-        def events_of(name):
-            return [each["event"] for each in listener.taken if each["experiment"] == name]
-
-        until(lambda: "on_control" in events_of("pool") and "paused" in events_of("eviction"))
-        assert "on_control" not in events_of("eviction")
         os.kill(nodes["frozen"].pid, signal.SIGCONT)
-        until(lambda: "on_control" in events_of("eviction"))
         until(lambda: cli("--config", pager, "list", check=False).stdout.count('reason "paged"') == 2)
         until(
             lambda: "MAY STILL" not in (said := cli("--config", pager, "status").stdout) and "on-call" in said
@@ -104,8 +94,6 @@ def test_everything_is_paused_in_an_incident_with_no_quorum_and_then_reaches_its
         events = json.loads(cli("history", "pool", "--json").stdout)
         assert [each["action"] for each in events] == ["create", "pause", "resume"]
         assert "on-call" in events[1]["by_name"] and "paged" in events[1]["detail"]
-        until(lambda: "resumed" in events_of("pool"))
-        assert list(dict.fromkeys(events_of("pool"))) == ["started", "paused", "on_control", "resumed"]
         assert "All that was paused is on control." in cli("pause", "--cluster", "a*", "--for", "1h").stdout
         passed_over = json.loads(cli("halt", "pool", "--json").stdout)["passed_over"]
         assert [(each["node"], each["why"]) for each in passed_over] == [("other", "receipt")]

@@ -33,7 +33,7 @@ async def announce(world):
     await catalog.read()
     halted = partial(Announced.after_halt, record=catalog.record_of("eviction"), now_us=world.now_us)
     await announcements.change("eviction", halted)
-    await webhook.try_delivery("eviction", catalog.record_of("eviction").webhook, "", catalog, announcements)
+    await webhook.try_delivery("eviction", catalog, announcements)
 
 
 async def test_servers_that_race_deliver_an_event_once(world, listener):
@@ -97,7 +97,7 @@ async def test_events_follow_changes_and_have_a_bound(listener):
 
 
 def test_no_number_of_suspensions_pushes_out_the_latest_verdict():
-    record, announced = Mock(webhook="https://example.com", trip=None, experiment=experiment()), Announced()
+    record, announced = Mock(webhook="https://example.com", trip=None), Announced()
     for kind in ["suspended", "verdict", *["suspended"] * 2 * MAX_UNDELIVERED]:
         announced = announced._owing(kind, record, T0, "")
     kinds = [event.event for event in announced.undelivered]

@@ -103,7 +103,6 @@ def check_names(text, *, agent):
 
     served = ours("\n".join(re.findall(r"^# TYPE (\w+)", text, re.MULTILINE)))
     served |= ours("switchback_cluster_cache_trouble")  # It has a series only while a cache is in trouble.
-    served |= ours("switchback_cluster_arm")  # Only one server has it.
     served |= ours("switchback_agent_store_read")  # Only an agent that reads a central store has it.
     assert ours((EXAMPLES / "alerts.yml").read_text()) <= served
     assert ours(DOCS.read_text()) == served

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import msgspec
 
 from switchback.errors import InputError
-from switchback.schedule import halt_limits, quiet, rules, webhooks
+from switchback.schedule import halt_limits, quiet, rules
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import format_duration, format_instant, instant_us, parse_duration_us
 from switchback.schedule.experiment import (
@@ -49,7 +49,7 @@ EXAMPLES = {
     "keep": 'keep = ["lfu"]',
     "auto_halt": "auto_halt = false",
     "may_evict": "may_evict = true",
-    "webhook": 'webhook = "https://alerts.example.com/switchback", or a list of such addresses',
+    "webhook": 'webhook = "https://alerts.example.com/switchback"',
     "description": 'description = "Does LFU keep more fares?"',
     "owner": 'owner = "Cache team"',
     "link": 'link = "https://wiki.example.com/lfu"',
@@ -111,9 +111,8 @@ def parse_experiment(content: bytes, source: str) -> ExperimentFile:
         experiment = quiet.resolved(experiment)
         for name, metric in experiment.metrics.items():
             halt_limits.check(name, metric)
-        given = fields.get("webhook", "")
-        addresses = [_typed("webhook", each, str) for each in (given if type(given) is list else [given])]
-        webhook = webhooks.joined([*filter(None, addresses)])
+        if webhook := _typed("webhook", fields.get("webhook", ""), str):
+            rules.check_webhook(webhook)
     except InputError as error:
         raise InputError(f"{source}: {error}") from error
     return ExperimentFile(

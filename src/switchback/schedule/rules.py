@@ -237,6 +237,15 @@ def check_sealing_rate(experiment: Experiment, stored: Experiment | None = None)
         )
 
 
+def check_webhook(url: str) -> None:
+    """The error does not repeat the address, which may be a secret."""
+    if not is_web_address(url):
+        raise refuse(
+            "webhook",
+            f"use an http:// or https:// address with no spaces, up to {MAX_ADDRESS_CHARACTERS} long.",
+        )
+
+
 def is_web_address(url: str) -> bool:
     try:
         parts = urlsplit(url)

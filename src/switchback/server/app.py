@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import logging
-import os
 from collections.abc import Awaitable
 from typing import TYPE_CHECKING
 
@@ -21,7 +20,7 @@ from switchback.server.catalog.copies import Copier
 from switchback.server.catalog.history import keep_trimmed
 from switchback.server.core import ServerCore
 from switchback.server.fleet_time.steady_clock import SteadyClock
-from switchback.server.halting.announcer import PAGE_VARIABLE, Announcer
+from switchback.server.halting.announcer import Announcer
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.http import (
     about,
@@ -101,8 +100,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         here = LocalShards(core, identity(settings), segments.health)
         owners = Owners(core, here, settings.calling_tls(), settings.server_token)
         cleanup.push_async_callback(owners.close)
-        page_url = os.environ.get(PAGE_VARIABLE) or identity(settings).api_url
-        announcer = Announcer(core, meta, reader, owners.reports, page_url)
+        announcer = Announcer(core, meta, reader)
         keeper = Retention(
             meta, segments, core.time.now, SteadyClock().monotonic_us, lambda: core.catalog.records.values()
         )

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from switchback.errors import InputError, UnavailableError
-from switchback.schedule import changes, rules, webhooks
+from switchback.schedule import changes, rules
 from switchback.schedule.assignment import Coin
 from switchback.schedule.changes import Change, SetAsideChange
 from switchback.schedule.experiment import DEFAULT_COIN, Experiment
@@ -47,9 +47,7 @@ class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     )
     """The same on every try of one request."""
     webhook: str | None = None
-    """Addresses for the experiment's events, with spaces between.
-
-    An edit removes it with "", and keeps it with null."""
+    """Where to post the experiment's events. An edit removes it with "", and keeps it with null."""
     force: bool = False
     """Go ahead even if the disks are forecast to fill."""
 
@@ -86,7 +84,7 @@ def routes(
     def submitted(request: web.Request, body: Submission) -> Experiment:
         require_clusters(request, body.experiment.weights)
         if body.webhook:
-            webhooks.check(body.webhook)
+            rules.check_webhook(body.webhook)
         stored = catalog.records.get(body.experiment.name)
         fields = msgspec.structs.asdict(body.experiment)
         fields["coin"] = fields["coin"] or (stored.experiment.coin if stored else DEFAULT_COIN)

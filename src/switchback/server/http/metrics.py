@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
@@ -31,7 +31,7 @@ def routes(
     meta: MetaStore,
     transport: HttpsTransport,
     storage: Callable[[], DiskHealth],
-    add_verdicts: Callable[[Scrape], Awaitable[None]],
+    add_verdicts: Callable[[Scrape], None],
 ) -> list[web.RouteDef]:
     async def add_worker(scrape: Scrape, worker: Member) -> None:
         slot, answer = worker.name.rpartition("/")[2], None
@@ -51,7 +51,7 @@ def routes(
             if slot.role == "door":
                 metrics.add_door(found, report, str(slot))
         metrics.add_install(found, core)
-        await add_verdicts(found)
+        add_verdicts(found)
         metrics.add_storage(found, storage())
         for code, count in request.app[RESPONSES].items():
             found.counter("api_responses", "Answers to users' requests, by status.", count, code=str(code))

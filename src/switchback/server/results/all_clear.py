@@ -17,20 +17,6 @@ def receipts_of(
     catalog: Catalog, record: ExperimentRecord, reports: Sequence[SelfReport], now_us: int
 ) -> str:
     """A sentence, from what decides the exit code of `halt` and `pause`. Empty unless one of them is news."""
-    return _receipts(catalog, record, reports, now_us)[0]
-
-
-def all_clear(
-    catalog: Catalog, record: ExperimentRecord, reports: Sequence[SelfReport], now_us: int
-) -> str | None:
-    """The same sentence, or None while it would say that something is not on control."""
-    sentence, is_exposed = _receipts(catalog, record, reports, now_us)
-    return None if is_exposed else sentence
-
-
-def _receipts(
-    catalog: Catalog, record: ExperimentRecord, reports: Sequence[SelfReport], now_us: int
-) -> tuple[str, bool]:
     clusters = record.clusters()
     if pauses := record.paused(now_us):
         latest = {each.clusters: each for each in pauses}.values()
@@ -39,12 +25,12 @@ def _receipts(
     elif record.halted_us is not None and now_us < record.halted_us + _NEWS_US and not record.loss:
         found = exposures_of(catalog, record, reports)
     else:
-        return "", False
+        return ""
     noun = "paused cluster" if pauses else "cluster"
     if found:
         unconfirmed = {name for each in found for name in ([each.cluster] if each.cluster else clusters)}
         share = f"{len(unconfirmed):,} of {count(len(clusters), noun)}: " * (len(clusters) > 1)
-        return f"Control is not confirmed in {share}{listed(unconfirmed)}.", True
+        return f"Control is not confirmed in {share}{listed(unconfirmed)}."
     if len(clusters) == 1:
-        return f"All of {listed(clusters)} is on control.", False
-    return f"All {count(len(clusters), noun)} are on control.", False
+        return f"All of {listed(clusters)} is on control."
+    return f"All {count(len(clusters), noun)} are on control."

@@ -10,7 +10,6 @@ from switchback.api.status import Concern
 from switchback.errors import SwitchbackError
 from switchback.schedule.versions import ExperimentRecord, HaltingVerdict
 from switchback.server.halting.announcements import Announced
-from switchback.server.halting.events import Value
 from switchback.server.results.outliving import outliving
 
 
@@ -33,7 +32,6 @@ class Judged(NamedTuple):
     headline: str
     halting: HaltingVerdict | None
     """Set if the results call for a halt."""
-    values: tuple[Value, ...] = ()
     end_block: int = 0
     """It rests on the blocks before this one."""
 

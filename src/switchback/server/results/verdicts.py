@@ -13,7 +13,6 @@ from switchback.analysis.verdicts.halting_verdict import halting_verdict
 from switchback.schedule.versions import ExperimentRecord
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.scope import Scope
-from switchback.server.halting.events import values_of
 from switchback.server.results.briefs import Basis, Judged
 from switchback.server.results.reader import Reader
 
@@ -48,4 +47,4 @@ def beside(
 
 def judged(found: Results) -> Judged:
     end_block = found.seals.last_block + 1 if found.seals else 0
-    return Judged(found.verdict, found.headline, halting_verdict(found), values_of(found), end_block)
+    return Judged(found.verdict, found.headline, halting_verdict(found), end_block)
