@@ -12,7 +12,7 @@ from playwright.sync_api import expect
 from switchback.analysis.report import ControlError, Interval, MetricResult, Results
 from switchback.api.blocks import Node, Story, WaitingBlock
 from switchback.api.status import Concern, ExperimentStatus, Status
-from switchback.cli.check import Findings, _check_doubled, _check_settings
+from switchback.cli.check import Findings, _check_settings
 from switchback.cli.results import show
 from switchback.schedule.changes import halt
 from switchback.schedule.experiment import Metric
@@ -196,6 +196,5 @@ def test_one_target_in_several_clusters_is_named_once_and_warned_of(coin, other,
         return SimpleNamespace(caches=[cache])
 
     plan, found = replace(PLAN, coin=coin, control={"pool": 1}, treatment={"pool": 2}), Findings()
-    for check in _check_settings, _check_doubled:
-        check(plan, {"a": driving("p"), "b": driving(other)}, found)
+    _check_settings(plan, {"a": driving("p"), "b": driving(other)}, found)
     assert ("on p (in 2 clusters)." in str(found.settings), len(found.warnings)) == (other == "p", warned)
