@@ -1,5 +1,7 @@
 # Groups that share nothing
 
+**This feature was taken out before any release had it,** since this round adds none. What follows describes it as it was built.
+
 **Problem.** With nothing declared, two weeks on 40 clusters find a 1% gain in about two runs in five, and a judge that knew the noise would not reach two in three.
 Most of the noise is the whole fleet's, and nothing can cancel it while the whole fleet flips together. A user often knows that regions have separate backends.
 `coin = "matched"` could not use that, since it splits a region and so misses whatever the region's own clusters share.

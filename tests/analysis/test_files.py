@@ -332,17 +332,3 @@ def test_running_totals_are_no_history(run: Callable[..., Result]) -> None:
     rows = "".join(f"a,{block},{count},{20 * count}\n" for block, count in enumerate(hours))
     result = run(f"cluster,block,count,sum\n{rows}", *PLAN)
     assert result.exit_code == 1 and "running total" in result.stderr
-
-
-def test_a_plan_says_what_each_statement_buys(answer: Callable[..., Any], run: Callable[..., Result]) -> None:
-    groups = "--group", "eu=cache-00", "--group", "us=cache-01, cache-0[23]"
-    quick = (*PLAN, "--settles-within", "1m", "--duration", "14d")
-    plan = answer(HISTORY, *quick, *groups)
-    assert plan["without"].keys() == {"groups", "settles_within"}
-    assert (
-        plan["without"]["groups"]["detectable"] == answer(HISTORY, *quick)["detectable"] > plan["detectable"]
-    )
-    shown = run(HISTORY, *quick, *groups).stdout
-    assert 'us" = ["cache-01","cache-02","cache-03"]' in shown and "Without `groups`, the smallest" in shown
-    assert "cache-01 is in none" in run(HISTORY, *PLAN, *groups[:3], "us=cache-02").stderr
-    assert "matches none of" in run(HISTORY, *PLAN, "--group", "eu").stderr

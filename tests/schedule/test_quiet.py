@@ -29,7 +29,6 @@ FORTNIGHT = experiment(
 KINDS = [
     {},
     {"weights": {"a": 1.0}},
-    {"groups": {"eu": ("a",), "us": ("b", "c", "d")}},
     *({"coin": coin} for coin in ("matched", "mixed", "fleet", "independent")),
     {"hold_us": 4 * HOUR},
     {"coin": "fleet", "hold_us": 4 * HOUR},

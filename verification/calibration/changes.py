@@ -183,9 +183,9 @@ def steered_gain(arms: Floats, share: Floats, random: np.random.Generator) -> Re
 def stepping_autoscaler(arms: Floats, share: Floats, random: np.random.Generator) -> Response:
     """A shared pool is resized on the clock, every two to six hours, for the load since the last time."""
     gain, minutes = random.uniform(0.01, 0.025), int(random.uniform(2, 6) * HOUR)
-    clock, total = np.arange(arms.shape[1]), np.insert(share.cumsum(axis=1), 0, 0, axis=1)
+    clock, total = np.arange(arms.shape[1]), np.insert(share[0].cumsum(), 0, 0)
     resized = (clock - (clock + random.integers(minutes)) % minutes).clip(min=0)
-    recent = (total[:, resized] - total[:, (resized - minutes).clip(min=0)]) / minutes
+    recent = (total[resized] - total[(resized - minutes).clip(min=0)]) / minutes
     return Response((gain + 0.005) * recent - gain * arms, 0.005)
 
 

@@ -50,7 +50,6 @@ def experiment(
     hold_us: int | None = None,
     settles_within_us: int | None = None,
     even: bool = False,
-    groups: int = 0,
     quiet: str = "",
 ) -> Experiment:
     """Clusters come busiest first. The first metric is the primary, and the only one with `quantiles`.
@@ -60,7 +59,6 @@ def experiment(
     block_minutes, washout_minutes = lengths
     shares = traffic_shares(clusters, even)
     names = [f"cache-{rank:03}" for rank in range(1, clusters + 1)]
-    dealt = np.random.default_rng(seed).permutation(names).tolist()
     written = Experiment(
         name="calibration",
         weights=dict(zip(names, shares.tolist(), strict=True)),
@@ -74,7 +72,6 @@ def experiment(
         coin=coin,
         hold_us=hold_us,
         settles_within_us=settles_within_us,
-        groups={f"group-{each}": tuple(sorted(dealt[each::groups])) for each in range(groups)},
         quiet=(QUIET[quiet],) if quiet else (),
     )
     return replace(resolved(written), start_us=0).newly_laid_out()

@@ -105,25 +105,19 @@ class World:
         run = self.observe(arms, served, truths)
         return self._with_quantiles(run, *outcomes["latency_ms"]) if self._quantiles else run
 
-    def changed_by(
-        self, change: Change, strain: Floats, errors: Change | None, others_noise: float, apart: bool = False
-    ) -> Run:
-        """The change acts on latency, and `errors` on the error rate. `strain` is by cluster and minute.
-
-        If groups are `apart`, each has backends of its own, which feel only its own arm.
-        """
+    def changed_by(self, change: Change, strain: Floats, errors: Change | None, others_noise: float) -> Run:
+        """The change acts on latency, and `errors` on the error rate. `strain` is by cluster and minute."""
         experiment = self.experiment
         arms = layout.scheduled_arms(experiment)
         by_minute = arms.repeat(experiment.block_us // MINUTE_US, axis=1).astype(np.float64)
         shares = self.requests.sum(axis=(1, 2)) / self.requests.sum()
-        share = by_minute if apart else shares[None] @ by_minute
-        served, launched = change(by_minute, share, self.random)
+        served, launched = change(by_minute, shares[None] @ by_minute, self.random)
         off = mean("latency_ms", strain)
         others = [name for name in experiment.metrics if name != "latency_ms"]
         means = {name: mean(name, others_noise * self.strain()) for name in others}
         means["latency_ms"] = layout.slice_means(off * (1 + served), experiment)
         if errors:
-            more = errors(by_minute, share, self.random).served
+            more = errors(by_minute, shares[None] @ by_minute, self.random).served
             means["error"] = (means["error"] * (1 + layout.slice_means(more, experiment))).clip(max=1)
         truth = self.average(layout.slice_means(off * launched, experiment))
         return self.observe(arms, means, {("latency_ms", "mean"): truth})

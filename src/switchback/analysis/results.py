@@ -1,8 +1,8 @@
 """Which of an experiment's seals are analysed, and as which look.
 
 The run is the unbroken pairs that are sealed in every cluster and ended before any halt. An edit of the arms,
-the washout, the coin, the groups' names or the primary metric asks a new question, so the run starts again
-there: the old blocks measured something else, or have already been looked at.
+the washout, the coin or the primary metric asks a new question, so the run starts again there: the old blocks
+measured something else, or have already been looked at.
 
 A run has one planned end, which spends most of the error. It is the end that was set before any numbers could
 be seen. Someone who moves it afterwards may be reacting to them, so every other end is an interim look.
@@ -361,7 +361,7 @@ def read_run(
     notes = []
     if start > screen_end(record):
         notes.append(
-            f"An edit changed the arms, washout, coin, groups or primary metric at block {start}, "
+            f"An edit changed the arms, washout, coin or primary metric at block {start}, "
             "so earlier blocks are left out."
         )
     if record.halted_us is not None and last_block < record.experiment.blocks:
@@ -480,7 +480,7 @@ def _question(version: Version) -> bytes:
     parts = experiment.control, experiment.treatment, experiment.washout_us, experiment.primary
     metric = experiment.metrics[experiment.primary_metric]
     made_of = metric.series, metric.per, metric.scale, metric.series_unit
-    return msgspec.json.encode((*parts, experiment.tossing, made_of), order="sorted")
+    return msgspec.json.encode((*parts, experiment.coin, made_of), order="sorted")
 
 
 def _seen_versions(record: ExperimentRecord, start: int, end: int) -> list[Version]:
@@ -507,7 +507,7 @@ def _schedule(record: ExperimentRecord, clusters: tuple[str, ...], blocks: range
     matches, sides = np.zeros(arms.shape, np.int64), np.ones(arms.shape, np.int8)
     row_of = {cluster: row for row, cluster in enumerate(clusters)}
     rounds: list[Round] = []
-    first = record.version_at(blocks.start).experiment.design
+    paired = record.version_at(blocks.start).experiment.coin != "independent"
     for version, span in record.spans(blocks.start):
         design = version.experiment.design
         sealed = range(span.start, min(span.stop, blocks.stop))
@@ -528,6 +528,5 @@ def _schedule(record: ExperimentRecord, clusters: tuple[str, ...], blocks: range
                 rounds.append(moved)
     halves = sides if (sides < 0).any() else None
     quiet = record.experiment.quiet_blocks
-    paired, grouped = first.coin != "independent", bool(first.groups)
     quiet = counted_from(blocks.start, quiet)
-    return Schedule(arms, matches, paired, tuple(rounds), sides=halves, grouped=grouped, quiet=quiet)
+    return Schedule(arms, matches, paired, tuple(rounds), sides=halves, quiet=quiet)

@@ -331,11 +331,6 @@ def _describe(experiment: Experiment) -> str:
         if hold_blocks
         else "no long holds"
     )
-    if second := experiment.design.second_half if experiment.groups else None:
-        sides = (
-            [name for name, its in experiment.groups.items() if (its[0] in second) == side] for side in (0, 1)
-        )
-        holds += " ({} opposite to {})".format(*map(", ".join, sides))
     keep_us = experiment.keep_raw_us
     raw = f"\nIts raw measurements are deleted after {format_duration(keep_us)}." if keep_us else ""
     more = "\n".join(filter(None, (describe_quiet(experiment), describe_screen(experiment))))

@@ -4,7 +4,6 @@ import math
 import re
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
-from fnmatch import fnmatchcase
 from itertools import chain, count
 from pathlib import Path
 from typing import get_args
@@ -23,7 +22,6 @@ from switchback.analysis.plans.planning import (
     Plan,
     Question,
     recommend,
-    without_each_statement,
 )
 from switchback.analysis_files.grid import read_grid
 from switchback.api.checks import CheckRequest
@@ -36,11 +34,10 @@ from switchback.errors import InputError, SwitchbackError
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import UNITS_US, format_duration, format_second, instant_us
 from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US, Metric
-from switchback.schedule.groups import Groups
-from switchback.schedule.rules import check_groups, check_start
+from switchback.schedule.rules import check_start
 from switchback.spans import minus, union
 from switchback.wire.limits import MAX_CANDIDATES, NAME_PATTERN
-from switchback.wording.format import listed, size
+from switchback.wording.format import size
 
 DEFAULT_BLOCK_US = UNITS_US["h"]
 _HISTORY_MINUTES = 5
@@ -145,13 +142,6 @@ class _Past:
     help="How soon the change settles, if you know. The plan is then shorter.",
 )
 @click.option(
-    "--group",
-    "group_texts",
-    metavar="NAME=CLUSTERS",
-    multiple=True,
-    help="As in [groups], such as 'eu=eu-*,cache-07'. Give it for each group.",
-)
-@click.option(
     "--quiet", metavar="TIMES", multiple=True, help="As in the file, such as 'Sat-Sun UTC'. May repeat."
 )
 @click.option("--start", metavar="TIME", help="With --quiet: such as 2027-02-01T08:00Z. [default: now]")
@@ -189,7 +179,6 @@ def plan_command(
     hold_us: int | None,
     coin: Coin | None,
     settles_within_us: int | None,
-    group_texts: tuple[str, ...],
     quiet: tuple[str, ...],
     start: str | None,
     converges_us: int | None,
@@ -234,22 +223,18 @@ def plan_command(
     if converges_us is None:
         converges_us = _ask_agents(past.clusters, notes) if name or metric else 0
     block_us, washout_us = _lengths_us(past, block_us, washout_us, converges_us)
-    names = _valid_names(past.clusters)
-    groups = _groups(group_texts, list(names.values()), coin, candidates)
-    row_of = {cluster: row for row, cluster in enumerate(names.values())}
     question = Question(
         block_us=block_us,
         washout_us=washout_us,
         effect=None if effect is None else _effect(effect, past),
         duration_us=14 * UNITS_US["d"] if effect is None and duration_us is None else duration_us,
-        coin=DEFAULT_COIN if groups else coin or past.coin,
+        coin=coin or past.coin,
         hold_us=hold_us,
         settles_within_us=past.settles_within_us if settles_within_us is None else settles_within_us,
         measured_us=past.measured_us,
         resolution=past.resolution,
         quiet=tuple(" ".join(each.split()) for each in quiet),
         start_us=start_us,
-        groups=tuple(tuple(row_of[each] for each in clusters) for clusters in groups.values()),
     )
     chosen, shortest = recommend(past.counts, past.sums, past.step_us, after_screen(question, candidates))
     notes += _notes(chosen, shortest, len(past.clusters))
@@ -258,16 +243,13 @@ def plan_command(
             f"From a start at {format_second(start_us)}, {format_duration(chosen.quiet_us)} of it is quiet. "
             "Another --start can change the plan, since no hold may span a quiet time."
         )
-    without = (
-        without_each_statement(past.counts, past.sums, past.step_us, question) if candidates == 1 else {}
-    )
-    notes[:0] = [_without(field, other, chosen, question) for field, other in without.items()]
     if screen_us := screen_us_before(chosen, question, candidates):
         chosen = with_screen(chosen, screen_us)
         notes.append(
             f"The duration includes up to {format_duration(screen_us)} to screen {candidates} candidates. "
             "The power is for the winner's own test after that. Shorter blocks rank them more surely."
         )
+    names = _valid_names(past.clusters)
     weights = dict(zip(names.values(), chosen.weights, strict=True))
     if renamed := [f"{old[:60]!r} is {new}" for old, new in names.items() if old != new]:
         more = f", and {len(renamed) - _NAMED:,} more are changed" * (len(renamed) > _NAMED)
@@ -277,37 +259,10 @@ def plan_command(
         )
     if as_json:
         least = {"shortest_us": shortest and shortest.duration_us + screen_us, "screen_us": screen_us}
-        rest = {"weights": weights, "groups": groups, "without": without, "notes": notes}
+        rest = {"weights": weights, "notes": notes}
         print_json(msgspec.structs.asdict(chosen) | least | rest)
     else:
-        _show(chosen, past.statistic, weights, groups, notes, question)
-
-
-def _groups(texts: tuple[str, ...], clusters: list[str], coin: Coin | None, candidates: int) -> Groups:
-    groups = dict[str, list[str]]()
-    for text in texts:
-        name, _, given = (each.strip() for each in text.partition("="))
-        for pattern in map(str.strip, given.split(",")):
-            if not (found := [each for each in clusters if fnmatchcase(each, pattern)]):
-                raise InputError(
-                    f"--group {text[:80]!r}: {pattern[:80]!r} matches none of {listed(clusters)}. "
-                    "Write it as in --group 'eu=eu-*,cache-07'."
-                )
-            groups[name] = sorted({*groups.get(name, ()), *found})
-    if groups:
-        check_groups(groups, clusters, coin or DEFAULT_COIN, candidates > 1)
-    return groups
-
-
-def _without(field: str, other: Plan | None, chosen: Plan, question: Question) -> str:
-    """What the user's word in that field buys."""
-    if other is None:
-        return f"Without `{field}`, this history gives no plan that could end in a verdict."
-    if question.duration_us is None:
-        days = (format_duration(each.duration_us) for each in (other, chosen))
-        return "Without `{}`, the plan is {}. With it, the plan is {}.".format(field, *days)
-    sizes = other.detectable, chosen.detectable
-    return "Without `{}`, the smallest effect found is {:.3g}. With it, that is {:.3g}.".format(field, *sizes)
+        _show(chosen, past.statistic, weights, notes, question)
 
 
 def _ask_agents(clusters: tuple[str, ...], notes: list[str]) -> int:
@@ -469,7 +424,6 @@ def _show(
     plan: Plan,
     statistic: str,
     weights: dict[str, float],
-    groups: Groups,
     notes: list[str],
     question: Question,
 ) -> None:
@@ -510,10 +464,6 @@ def _show(
         f"{msgspec.json.encode(name).decode()} = {share:.3g}" for name, share in weights.items() if share
     )
     say(f"clusters = {{ {', '.join(shares)} }}")
-    if groups:
-        say("\n[groups]")
-    for name, clusters in groups.items():
-        say(" = ".join(msgspec.json.encode(each).decode() for each in (name, clusters)))
     for line in notes:
         say(f"\n{line}")
 

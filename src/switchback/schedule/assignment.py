@@ -17,9 +17,6 @@ halves run that same schedule on opposite arms.
 That is layout 2. In layout 1, lengths are fixed, every fourth round of `staged` is long on both arms, and
 `matched` holds each match in one round of four, as `fleet` does in either.
 
-With `groups`, the ramp takes whole groups. Two sides then run layout 2 on opposite arms, with their longest
-holds in the second round. Short pairs are twice as many, and of each two, a toss picks one to run together.
-
 Quiet pairs are on control under any coin. The first short pairs wait for them, and `holds` moves the rounds.
 
 Under `mixed`, most short pairs are on the fleet's toss, and the rounds take each kind of toss in turn.
@@ -32,14 +29,13 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
 from itertools import accumulate
-from operator import attrgetter, itemgetter, xor
+from operator import attrgetter, itemgetter
 from typing import Literal
 
 import msgspec
 from blake3 import blake3
 
 from switchback.errors import InputError
-from switchback.schedule import groups
 from switchback.schedule.holds import LONG, HeldRound, Lengths, after_free, laid_around
 from switchback.spans import Spans
 
@@ -72,8 +68,6 @@ OPENING, STRETCH, USUAL_HOLD, LONGEST_HOLD, AFTER_LONGEST, SHAKE = 2 / 3, 1 / 4,
 LAST_SHAKE = 1 / 3
 """The flip that ends the longest hold comes up to this much later."""
 USUAL_ROUNDS = 4
-MIN_GROUPS_OPENING_BLOCKS = 28
-"""Enough for the ramp, and for six pairs of each kind."""
 UNEVEN_HALVES = 0.05
 """Of the traffic. Halves that had to be more alike would be the same in every experiment."""
 
@@ -98,8 +92,6 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     ramp_block: int = 0
     """Under the staged coin, the even block at which the fleet first meets this treatment."""
     layout: Layout = 1
-    groups: dict[str, tuple[str, ...]] = {}
-    """Only under the staged coin. See `schedule.groups`."""
     quiet: Spans = ()
     """Whole pairs of blocks."""
 
@@ -118,12 +110,10 @@ class Design(msgspec.Struct, frozen=True, dict=True):
 
     @cached_property
     def second_half(self) -> frozenset[str]:
-        """The clusters that hold the opposite arm to the others. Empty unless the fleet is in halves.
+        """The clusters that always run the opposite arm to the others. Empty unless the fleet is in halves.
 
         Each match is tossed, unless the quieter matches could then not even out the halves' traffic.
         """
-        if self.groups:
-            return groups.second_side(self.groups, self.weights)
         if not (self.is_shaken and self.coin == "matched"):
             return frozenset()
         gaps = [
@@ -151,8 +141,6 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def first_treated(self) -> frozenset[str]:
         """Under the staged coin, the clusters that flip in the first pair."""
-        if self.groups:
-            return groups.quietest(self.groups, self.weights, RAMP_SHARE)
         quietest = [cluster for match in self.matches[::-1] for cluster in match[::-1]]
         totals = list(accumulate(self.weights[cluster] for cluster in quietest))
         return frozenset(quietest[: max(bisect_right(totals, RAMP_SHARE * totals[-1] * (1 + 1e-9)), 1)])
@@ -232,37 +220,24 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     def _shaken_rounds(self, first_block: int, end_block: int) -> Iterator[HeldRound]:
         """They come in cycles of one length, whose last stretch takes up what the shaking leaves."""
         stretch, shake = max(self._in_pairs(STRETCH), SHORTEST_HOLD_BLOCKS), self._shake_pairs
-        stretch, cycle = stretch * (2 if self.groups else 1), self._cycle
+        cycle = self._cycle
         period = sum(sum(holds) + stretch for holds in cycle) + 2 * shake
-        opened = self.ramp_block + self._shaken_opening
+        opened = self.ramp_block + max(self._in_pairs(OPENING) - 2 * shake, MIN_OPENING_BLOCKS)
         for turn in range(max(first_block - opened, 0) // period, self.blocks):
             delay, first, second, last = _draw(self, "shake", 4 * turn, 4)
             # Each round is as much shorter as its neighbour is longer.
             more = [sign * (lot % (2 * shake + 1) - shake) for lot in (first, second) for sign in (2, -2)]
-            more = [*more[: (len(cycle) - 1) // 2 * 2], *[0] * len(cycle)][: len(cycle) - 1]
-            more.insert(self._rounds_before_longest, 0)
             start = opened + turn * period + 2 * (delay % (2 * shake + 1))
-            for place, (holds, extra) in enumerate(zip(cycle, more, strict=True)):
+            for place, (holds, extra) in enumerate(zip(cycle, (*more[: len(cycle) - 1], 0), strict=True)):
                 later = 2 * (last % (self._in_pairs(LAST_SHAKE) // 2 + 1)) * (holds[0] > holds[1])
                 hold, after = _fitted(
                     holds[0] + extra + later, holds[1] + extra - later, self.hold_blocks, self.blocks - start
                 )
-                if after < self.shortest_hold_blocks or start >= end_block:
+                if after < min(self.hold_blocks, self.settles_blocks) or start >= end_block:
                     return
                 if start + hold + after > first_block:
                     yield HeldRound(turn * len(cycle) + place, start, hold, after)
                 start += sum(holds) + 2 * extra + stretch
-
-    @property
-    def _rounds_before_longest(self) -> int:
-        return 1 if self.groups else len(self._cycle) - 1
-
-    @property
-    def _shaken_opening(self) -> int:
-        """The fewest blocks before the first round."""
-        if self.groups:
-            return max(self._in_pairs(2 * OPENING) - 2 * self._shake_pairs, MIN_GROUPS_OPENING_BLOCKS)
-        return max(self._in_pairs(OPENING) - 2 * self._shake_pairs, MIN_OPENING_BLOCKS)
 
     @property
     def _cycle(self) -> list[tuple[int, int]]:
@@ -270,8 +245,6 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         usual, longest = (self.hold_blocks, self.hold_blocks), self._in_pairs(LONGEST_HOLD)
         if not self._has_long_round:
             return [usual] * (USUAL_ROUNDS + 1)
-        if self.groups:
-            return [usual, (longest, longest), usual]
         if self.coin == "matched":
             return [*[usual] * (USUAL_ROUNDS // 2), (longest, longest)]
         return [*[usual] * USUAL_ROUNDS, (longest, self._in_pairs(AFTER_LONGEST))]
@@ -319,8 +292,7 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     @property
     def _opening(self) -> int:
         """The blocks before the first round."""
-        least = MIN_OPENING_BLOCKS if self._holds_fleet else MIN_STRETCH_BLOCKS
-        return max(self.hold_blocks // 4 * 2, MIN_GROUPS_OPENING_BLOCKS if self.groups else least)
+        return max(self.hold_blocks // 4 * 2, MIN_OPENING_BLOCKS if self._holds_fleet else MIN_STRETCH_BLOCKS)
 
     @property
     def _holds_fleet(self) -> bool:
@@ -353,10 +325,7 @@ class Design(msgspec.Struct, frozen=True, dict=True):
 
     @property
     def _fits_a_round(self) -> bool:
-        opening = max(self.settles_blocks, MIN_OPENING_BLOCKS)
-        if self.groups:
-            opening = self._shaken_opening + 4 * self._shake_pairs
-        return self.blocks >= opening + 2 * self.settles_blocks
+        return self.blocks >= max(self.settles_blocks, MIN_OPENING_BLOCKS) + 2 * self.settles_blocks
 
     def _mixed_hold_blocks(self) -> int:
         """Twice the time to settle if eight such holds fit, else that time. A brief experiment has none."""
@@ -410,8 +379,6 @@ def _tossed_arms(design: Design, cluster: str, first_block: int, count: int) -> 
         return _draw(design, f"block/{cluster}", first_block, count).translate(_LOW_BIT[0])
     if design.coin in ("staged", "mixed") or design.is_shaken:
         own = _mixed_arms(design, cluster, first_block, first_block + count)
-        if design.groups and cluster in design.second_half:
-            return _on_the_second_side(design, own, first_block)
         return own.translate(_LOW_BIT[cluster in design.second_half])
 
     leader = "" if design.coin == "fleet" else design.matches[design.match_of[cluster]][0]
@@ -452,19 +419,6 @@ def _mixed_arms(design: Design, cluster: str, first_block: int, end_block: int) 
     return bytes(result)
 
 
-def _on_the_second_side(design: Design, of_first: bytes, first_block: int) -> bytes:
-    """The opposite arms, except in the ramp and in the short pairs that the groups run together."""
-    end_block = first_block + len(of_first)
-    first_four, fours = first_block // 4, -(-end_block // 4) - first_block // 4
-    lots = _draw(design, "together", first_four, fours)
-    opposite = bytearray(b"".join(_TWO_PAIRS[lot & 1] for lot in lots)[first_block % 4 :][: len(of_first)])
-    for held in design.rounds(first_block, end_block):
-        for start, count in held.holds:
-            _fill(opposite, start - first_block, count, 1)
-    _fill(opposite, 2 * design.after_ramp(0) - first_block, 2, 0)
-    return bytes(map(xor, of_first, opposite))
-
-
 def on_fleet_toss(design: Design, first_block: int, end_block: int) -> list[bool]:
     """For each block, whether one toss decided every cluster's arm."""
     if design.coin not in ("staged", "mixed") and not design.is_shaken:
@@ -480,7 +434,7 @@ def on_fleet_toss(design: Design, first_block: int, end_block: int) -> list[bool
 def _matched_pairs(design: Design, first_pair: int, end_pair: int) -> Sequence[int]:
     if design.coin == "mixed":
         return _rotating_pairs(first_pair, end_pair)
-    end = design.after_ramp(2 * (design.coin == "staged" and not design.groups))
+    end = design.after_ramp(2 * (design.coin == "staged"))
     return range(max(design.after_ramp(0) + 1, first_pair), min(end, end_pair))
 
 
@@ -494,8 +448,6 @@ def _rotating_pairs(first_pair: int, end_pair: int) -> tuple[int, ...]:
 
 
 def _is_fleet_round(design: Design, number: int) -> bool:
-    if design.groups:
-        return True
     return (design.coin != "mixed" or number % 2 == 1) and not design.settles_in_washout
 
 
@@ -522,7 +474,6 @@ def rounds_of(design: Design, cluster: str, first_block: int, end_block: int) ->
     return [each for each in rounds if each.number % ROTATION == turn]
 
 
-_TWO_PAIRS = b"\0\0\1\1", b"\1\1\0\0"
 _LOW_BIT = tuple(bytes((byte & 1) ^ side for byte in range(256)) for side in (0, 1))
 
 

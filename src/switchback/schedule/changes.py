@@ -18,7 +18,6 @@ from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.experiment import MIN_PAIRS, MINUTE_US, Experiment
 from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.grants import frozen, lease_us
-from switchback.schedule.groups import group_of
 from switchback.schedule.implied import without_implied
 from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import check_counters, check_sealing_rate, refuse, with_like_arms
@@ -143,9 +142,7 @@ def edit(
         _check_frozen_part(record, experiment, now_us)
     before = stored.experiment
     _check_set_asides(stored, experiment)
-    same = before.settings_key == experiment.settings_key and before.tossing == experiment.tossing
-    if same and record.horizon:
-        _check_nobody_moves(before, experiment)
+    same = before.settings_key == experiment.settings_key and before.coin == experiment.coin
     experiment = _with_ramp_at(experiment, before.ramp_block if same else record.horizon)
     experiment = quiet.from_horizon(experiment, before, record.horizon)
     if experiment.quiet_blocks != before.quiet_blocks:
@@ -434,16 +431,6 @@ def _with_usable_arms(experiment: Experiment, stored: ExperimentRecord | None) -
     experiment = candidates.as_written(experiment)
     is_stored = stored and stored.experiment.settings_key == experiment.settings_key
     return experiment if is_stored else with_like_arms(experiment)
-
-
-def _check_nobody_moves(before: Experiment, after: Experiment) -> None:
-    """The blocks so far rest on what the groups were."""
-    old, new = group_of(before.groups), group_of(after.groups)
-    if moved := next((each for each in new if old.get(each, new[each]) != new[each]), None):
-        raise refuse(
-            "groups",
-            f"{moved} has run in {old[moved]}. To move it, also rename a group, which starts the run again.",
-        )
 
 
 def _with_ramp_at(experiment: Experiment, block: int) -> Experiment:

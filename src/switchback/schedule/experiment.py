@@ -185,13 +185,6 @@ class Experiment(
     """The times to keep on control, as the file has them. See `schedule.quiet`."""
     quiet_blocks: Spans = ()
     """The servers work these out from them."""
-    groups: dict[str, tuple[str, ...]] = {}
-    """Each one's clusters. See `schedule.groups`."""
-
-    @property
-    def tossing(self) -> tuple[Coin, list[str]]:
-        """Who shares a toss. An edit of this starts the schedule again."""
-        return self.coin, sorted(self.groups)
 
     @property
     def is_screening(self) -> bool:
@@ -315,7 +308,6 @@ class Experiment(
             settles_within_us=self.settles_within_us,
             ramp_block=self.ramp_block,
             layout=self.layout,
-            groups=self.groups,
             quiet=self.quiet_blocks,
         )
 

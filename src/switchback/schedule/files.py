@@ -55,7 +55,6 @@ EXAMPLES = {
     "link": 'link = "https://wiki.example.com/lfu"',
     "arms": '[arms], then control = { policy = "allkeys-lru" } and treatment = { policy = "allkeys-lfu" }',
     "metrics": '[metrics], then latency_ms = { better = "lower" }',
-    "groups": '[groups], then eu = ["cache-01", "cache-02"] and us = ["cache-03", "cache-04"]',
     "labels": '[labels], then route = ["search", "book"]',
 }
 """Every field of a file."""
@@ -170,7 +169,6 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
         if name not in unguarded
     }
     reported = {name: metrics.pop(name) for name in list(metrics) if _only_reports(name, tables[name])}
-    groups = _typed("groups", fields.get("groups", {}), dict)
     return Experiment(
         name=_typed("name", fields["name"], str),
         weights=_weights(fields["clusters"]),
@@ -195,7 +193,6 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
         auto_halt=_typed("auto_halt", fields.get("auto_halt", True), bool),
         keep_raw_us=_keep_raw_us(fields),
         labels=_labels(_typed("labels", fields.get("labels", {}), dict)),
-        groups={name: _group(f"groups.{name}", groups[name]) for name in sorted(groups)},
         unguarded=unguarded,
         may_evict=_typed("may_evict", fields.get("may_evict", False), bool),
         reported=reported,
@@ -219,11 +216,6 @@ def _with_primary_quantile(metrics: dict[str, Metric], primary: str) -> dict[str
         return metrics
     quantiles = tuple(sorted({*metrics[name].quantiles, quantile or 0}))
     return metrics | {name: msgspec.structs.replace(metrics[name], quantiles=quantiles)}
-
-
-def _group(field: str, given: Any) -> tuple[str, ...]:
-    example = EXAMPLES["groups"]
-    return tuple(sorted(_typed(field, each, str, example) for each in _typed(field, given, list, example)))
 
 
 def _only_reports(name: str, table: dict[str, Any]) -> bool:
@@ -279,7 +271,7 @@ def _check_known(prefix: str, table: dict[str, Any], known: Collection[str]) -> 
 
 def _check_placement(fields: dict[str, Any]) -> None:
     """In TOML, a line added at the end of a file belongs to the last table."""
-    for table in ("clusters", "arms", "metrics", "labels", "groups"):
+    for table in ("clusters", "arms", "metrics", "labels"):
         for key, value in fields[table].items() if isinstance(fields.get(table), dict) else ():
             could_be_weight = table == "clusters" and key in fields and type(value) in (int, float)
             could_be_label = table == "labels" and isinstance(value, list)

@@ -3,17 +3,15 @@
 import difflib
 import math
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
 
 from switchback.errors import InputError
-from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.experiment import Experiment, Metric, parts_over_time
-from switchback.schedule.groups import Groups
 from switchback.schedule.implied import without_implied
 from switchback.schedule.plan import KEPT_SLICES
 from switchback.schedule.selectors import parse_selectors
@@ -83,8 +81,6 @@ def check(experiment: Experiment) -> None:
     if not 0 <= experiment.seed < _INT64.stop:
         raise refuse("seed", "use a whole number from 0 to 2^63 - 1.")
     _check_candidates(experiment)
-    if experiment.groups:
-        check_groups(experiment.groups, experiment.weights, experiment.coin, bool(experiment.candidates))
     for arm, settings in (("control", experiment.control), *experiment.treatments.items()):
         _check_setting(f"arms.{arm}", settings, 0)
         if len(msgspec.json.encode(settings)) > MAX_SETTINGS_BYTES:
@@ -126,32 +122,6 @@ def _check_candidates(experiment: Experiment) -> None:
     for name in experiment.keep:
         if name not in names:
             raise refuse("keep", f"{name[:160]!r} is not one of several candidates.{suggestion(name, names)}")
-
-
-def check_groups(groups: Groups, clusters: Collection[str], coin: Coin, has_candidates: bool) -> None:
-    if coin != "staged":
-        raise refuse("groups", f'they need the default coin. Write coin = "staged", not "{coin}".')
-    if has_candidates:
-        raise refuse(
-            "groups", "they cannot go with several candidates. Leave them out, or test one treatment."
-        )
-    if not 2 <= len(groups) <= len(clusters):
-        raise refuse("groups", "give two or more, with a cluster or more in each.")
-    found: dict[str, str] = {}
-    for name, members in groups.items():
-        check_name("groups", name)
-        if not members:
-            raise refuse(f"groups.{name}", "it has no cluster. List some, or remove it.")
-        for each in members:
-            if each not in clusters:
-                problem = f"{each[:160]!r} is not in `clusters`.{suggestion(each, clusters)}"
-                raise refuse(f"groups.{name}", problem)
-            if each in found:
-                raise refuse(f"groups.{name}", f"{each} is already in {found[each]}. List each cluster once.")
-            found[each] = name
-    if left_out := sorted({*clusters} - found.keys()):
-        more = f", nor are {len(left_out) - 1:,} more" * (len(left_out) > 1)
-        raise refuse("groups", f"{left_out[0]} is in none{more}. Put every cluster in a group.")
 
 
 def check_stored(experiment: Experiment) -> None:

@@ -83,15 +83,11 @@ class Setting:
     busy: bool = False
     """With deploys, fewer retries under treatment, and three guardrails that it does not touch."""
     quiet: str = ""
-    groups: int = 0
-    wrong_word: bool = False
-    """The groups share their backends after all."""
 
     def label(self) -> str:
         extras = [self.coin] * (self.coin != DEFAULT_COIN) + ["file"] * self.from_file
         extras += ["declared"] * (self.settles_within_us is not None)
         extras += filter(None, [self.noise, self.quiet])
-        extras += [f"{self.groups}-groups"] * bool(self.groups) + ["wrong-word"] * self.wrong_word
         return "-".join([layout.label(self.clusters, self.lengths, self.days), *extras])
 
     def experiment(self, random: np.random.Generator) -> Experiment:
@@ -106,7 +102,6 @@ class Setting:
             coin=self.coin,
             settles_within_us=self.settles_within_us,
             quiet=self.quiet,
-            groups=self.groups,
         )
 
     def draw(self, random: np.random.Generator, experiment: Experiment | None = None) -> Run:
@@ -124,8 +119,7 @@ class Setting:
             world = world.losing(0.02 * (layout.slice_means(deploying, experiment).max(axis=2) > 0))
             treated = layout.scheduled_arms(experiment)[..., None]
             world = replace(world, requests=world.requests * (1 - FEWER_RETRIES * treated))
-        apart = bool(self.groups) and not self.wrong_word
-        return world.changed_by(self.change, strain, self.errors, self.error_noise, apart)
+        return world.changed_by(self.change, strain, self.errors, self.error_noise)
 
 
 def _noisy_world(experiment: Experiment, kind: str, random: np.random.Generator) -> tuple[World, Floats]:
@@ -270,10 +264,6 @@ def _gain(percent: float, **options: Any) -> Setting:
     return Setting(partial(changes.plain, -percent / 100), **options)
 
 
-def _is_shared(name: str) -> bool:
-    return any(word in name for word in ("shared", "database", "stepping"))
-
-
 LEAKS: dict[str, Change] = {
     "sudden": changes.sudden_leak,
     "steady": changes.steady_leak,
@@ -305,11 +295,6 @@ CASES = [
     *(case(coin="matched", **fleet) for case in (nothing, taken_back) for fleet in _FLEETS),
     *(leak(name, coin="matched") for name in LEAKS),
     *(nothing(noise="noon", **fleet) for fleet in _FLEETS),
-    *(case(groups=3, **fleet) for case in (nothing, taken_back) for fleet in _FLEETS),
-    *(misleading(name, groups=3, **fleet) for name in (*MISLEADING, *GUARDED) for fleet in _FLEETS[::3]),
-    *(leak(name, groups=3, **fleet) for name in LEAKS for fleet in _FLEETS[::3]),
-    *(misleading(name, False, groups=3, wrong_word=True) for name in MISLEADING if _is_shared(name)),
-    *(sound(f"{size}%-gain", _gain(size, groups=3), least) for size, least in ((1, 0.72), (2, 0.88))),
     sound("2%-gain", _gain(2), 0.85),
     sound("1%-gain", _gain(1), 0.55),
     sound("1%-gain", _gain(1, from_file=True), 0.55),

@@ -22,7 +22,6 @@ _FLEETS: list[dict[str, Any]] = [{"clusters": 40, "lengths": (20, 5)}, {"cluster
 _OTHER_SCHEDULES: list[dict[str, Any]] = [
     {"clusters": 1},
     {"clusters": 4, "coin": "matched"},
-    {"clusters": 4, "groups": 2},
 ]
 _SLOW = [
     name for name in unseen.HARMS if "-after-" in name or name in ("crashed-for-a-day", "wedged-among-dips")

@@ -15,8 +15,6 @@ from switchback.analysis.verdicts.headline import amount
 from switchback.schedule.durations import format_duration
 
 SHARED_ERROR = 0.005
-SHARED_LOSS_ERROR = 0.04
-"""For a loss through what groups were said not to share. Half of it is spent, since a gain is not one."""
 MINUTES_ERROR = 0.005
 DECLARED_ERROR = 0.005
 BEYOND_CHANCE = 2e-4
@@ -87,8 +85,6 @@ class Biases:
         return self.longest_stay_us if self.settled.late else self.horizon_us
 
     def _shared(self) -> tuple[Check, Estimate]:
-        if self.table.schedule.grouped:
-            return self._word_on_groups(), NOTHING
         if (shared := self.launch.shared) is NOTHING:
             return Check("shared", "passed", "The effect is that of the whole fleet changing arm."), NOTHING
         assumed = "This takes the clusters to share nothing that the change affects"
@@ -98,25 +94,6 @@ class Biases:
         missed = f"{assumed}. An effect of {amount(largest(shared))} could be missed."
         passed = Check("shared", "passed", missed, bears=self.table.settles_in_washout)
         return self._added(passed, shared, SHARED_ERROR, found)
-
-    def _word_on_groups(self) -> Check:
-        """The holds cannot allow for what the groups share, so a sign of it ends their use."""
-        if not (shared := self.launch.shared):
-            finding = "Too few pairs have flipped the whole fleet to test your word in `[groups]`."
-            step = "Let the experiment run." if self.table.running else "Run a longer experiment."
-            return Check("shared", "suspect", finding, step)
-        found = (
-            f"The groups seem to share something that the change acts on: when all flip together, it adds "
-            f"{shown(shared)} to {self._measure.name}."
-        )
-        step = "Run a new experiment without `[groups]`, or with those that share anything in one group."
-        is_loss = (shared.value > 0) == (self._measure.series.metric.better == "lower")
-        missed = (
-            "The whole fleet's flips agree with your word in `[groups]`. They could miss a shared effect of "
-            f"{amount(largest(shared))}, and any that is slower than a block."
-        )
-        check = self._judged("shared", shared, SHARED_LOSS_ERROR if is_loss else SHARED_ERROR, found, step)
-        return check or Check("shared", "passed", missed, bears=True)
 
     def _minutes(self) -> tuple[Check, Estimate]:
         if not (minutes := self.launch.minutes):

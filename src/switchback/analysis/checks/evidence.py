@@ -41,9 +41,7 @@ def explain(answer: Answer, row: MetricResult) -> Check | None:
         finding = (
             f"This rests on your word in `settles_within`: the change is taken to settle within {within}."
         )
-    if table.schedule.grouped:
-        finding += " This rests on your word in `[groups]`, that the change acts on nothing that they share."
-    elif table.schedule.sides is not None:
+    if table.schedule.sides is not None:
         finding += ' This rests on your word in `coin = "matched"`, that the change acts on nothing shared.'
     return Check("launch", "passed", finding, bears=True)
 

@@ -184,9 +184,8 @@ class Answer:
         if not biases.table.settles_in_washout:
             return []
         # To choose a coin that never flips the fleet, and declare no memory, is to vouch for what it shares.
-        # So it is to name groups.
         schedule = biases.table.schedule
-        is_measured = schedule.together[schedule.free[0::2]].sum() >= MIN_PAIRS and not schedule.grouped
+        is_measured = schedule.together[schedule.free[0::2]].sum() >= MIN_PAIRS
         shared = launch.shared if is_measured else biases.shared
         if shared is None:
             return []

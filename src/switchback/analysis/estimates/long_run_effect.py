@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from switchback.analysis.estimates.contrast import Contrast
 from switchback.analysis.estimates.fleet_series import FleetSeries
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, norm
 from switchback.analysis.estimates.measure import Measure
@@ -87,23 +86,12 @@ class LongRunEffect:
     @cached_property
     def shared(self) -> Estimate | None:
         """From how the clusters respond to the share of the fleet's traffic that is treated."""
-        if self._schedule.grouped:
-            return self._beyond_the_groups()
         if not self._differ or self._schedule.only_together:
             return NOTHING
         if self._schedule.sides is not None:
             return None
         fit = self._by_cluster(self._values, self._fleet_share, [self._treated])
         return fit.slope(self._shown(self._treated) - self._shown(self._fleet_share))
-
-    def _beyond_the_groups(self) -> Estimate | None:
-        """What the whole fleet's flips add to those that its two sides made on opposite arms."""
-        measure = self._measure
-        together = Contrast(self._schedule.where_together(), measure.counts, measure.idle)
-        if together.pairs < MIN_PAIRS:
-            return None
-        least = float(measure.events.least_error(together.block_weights > 0))
-        return together.compare(measure.values).at_least(least).plus(measure.effect.times(-1))
 
     @cached_property
     def _washouts(self) -> tuple[Floats, Floats, float]:
@@ -194,7 +182,6 @@ class LongRunEffect:
             may_ship,
             self._table.stage == "planned_end",
             self._table.neighbours,
-            self._schedule.grouped,
         )
 
     @cached_property

@@ -96,15 +96,12 @@ class Settling:
         may_ship: bool,
         final: bool,
         neighbours: Sequence[Neighbour] = (),
-        grouped: bool = False,
     ) -> None:
         """`horizon` and `day` are in blocks.
 
         If the user `declared` the horizon, late shapes only test that, and do not enter the answer. Unless
         the short blocks show that treatment `acts` at all, a shape may be only releases at the holds' flips.
-        The late harm of `grouped` holds never convicts, since an incident on one side looks the same.
         """
-        self._grouped = grouped
         self._fleet, self._requests, self._acts = fleet, load, acts
         self._horizon, self._day, self._declared = horizon, day, declared
         self._late_share = 1.0 if may_ship else EARLY_SHARE
@@ -273,8 +270,6 @@ class Settling:
     @cached_property
     def _may_convict(self) -> bool:
         """The fleet has settled since a stay that was nearly the longest, or no later look will come."""
-        if self._grouped:
-            return False
         is_late = np.abs(self._late[-1]) > np.abs(self._late[-1]).max() / 2
         last = np.flatnonzero(is_late[:-1] & ~is_late[1:])
         return self._final or bool(last.size and len(is_late) - 1 - last[0] >= self._horizon)

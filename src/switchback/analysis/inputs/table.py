@@ -67,8 +67,6 @@ class Schedule:
     """For a file: what makes its arms look as if no coin decided them, though a rare run of luck could."""
     sides: Arms | None = None
     """By cluster and block, if the fleet ran as two halves on opposite arms: 1 for one, -1 for the other."""
-    grouped: bool = False
-    """The halves are the user's groups. The pairs that they ran together only test that word."""
     quiet: Spans = ()
     """Blocks that no toss put on control, so they have NO_ARM and measure nothing. Some may be to come."""
 
@@ -97,7 +95,6 @@ class Schedule:
                 for each in rounds
             ),
             sides=np.broadcast_to(sides[:, None], grid.shape) if design.second_half else None,
-            grouped=bool(design.groups),
             quiet=quiet,
         )
 
@@ -123,19 +120,12 @@ class Schedule:
     def only_together(self) -> bool:
         """Whether so many short pairs were run together that they alone give the effect."""
         pairs = self.short.any(axis=0)
-        enough = max(MIN_PAIRS, MOST_PAIRS * pairs.sum())
-        return self.paired and not self.grouped and (pairs & self.together).sum() >= enough
+        return self.paired and (pairs & self.together).sum() >= max(MIN_PAIRS, MOST_PAIRS * pairs.sum())
 
     @cached_property
     def compared(self) -> Flags:
         """By cluster and pair: the short pairs that give the effect."""
-        if self.grouped:
-            return self.short & ~self.together
         return self.short & self.together if self.only_together else self.short
-
-    def where_together(self) -> "Schedule":
-        """With only the pairs that the whole fleet ran on one arm."""
-        return Schedule(np.where(self.together.repeat(2), self.arms, NO_ARM).astype(np.int8), self.matches)
 
     def where_begun(self, by_arm: Sequence[Floats]) -> Floats:
         """Takes totals of requests by the arm that began them, and by the later block in which they ended.

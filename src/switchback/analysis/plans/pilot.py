@@ -69,7 +69,7 @@ def from_table(table: Table, block_us: int, edges_us: list[int]) -> Pilot:
         step_us=block_us,
         counts=counts.tolist(),
         sums=(counts * values).tolist(),
-        fleet_coin=len(table.clusters) > 2 and not (table.schedule.matches.any() or table.schedule.grouped),
+        fleet_coin=len(table.clusters) > 2 and not table.schedule.matches.any(),
         block_us=next_block_us,
         washout_us=washout_us,
         advice=advice,

@@ -6,8 +6,7 @@ module looks for the shortest run that has the power.
 
 import math
 from collections.abc import Callable
-from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cache
 
 import msgspec
@@ -61,8 +60,6 @@ class Question:
     quiet: tuple[str, ...] = ()
     start_us: int = 0
     """It places the quiet times."""
-    groups: tuple[tuple[int, ...], ...] = ()
-    """Each one's rows of the history."""
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -118,25 +115,6 @@ def recommend(counts: Floats, sums: Floats, row_us: int, question: Question) -> 
             return first, first
         days += 1 + days // 10
     return planner.plan_of(pairs), first
-
-
-def without_each_statement(
-    counts: Floats, sums: Floats, row_us: int, question: Question
-) -> dict[str, Plan | None]:
-    """By the file's field: the plan if the user did not say that. None if this history then gives none."""
-    others = {
-        "groups": replace(question, groups=()),
-        "settles_within": replace(question, settles_within_us=None),
-        "coin": replace(question, coin=DEFAULT_COIN) if question.coin == "matched" else question,
-    }
-
-    def planned(other: Question) -> Plan | None:
-        with suppress(InputError):
-            found = recommend(counts, sums, row_us, other)[0]
-            return None if found.short_run_only else found
-        return None
-
-    return {field: planned(other) for field, other in others.items() if other != question}
 
 
 class _Planner:
@@ -259,6 +237,5 @@ class _Planner:
             quiet=quiet.blocks_of(
                 question.quiet, question.start_us, question.block_us, question.washout_us, 2 * pairs
             ),
-            groups={str(at): tuple(map(str, rows)) for at, rows in enumerate(question.groups)},
             layout=NEWEST_LAYOUT,
         )

@@ -121,8 +121,7 @@ class Past:
         longest = max(LONGEST_BLOCKS, LONGEST_HOLDS * design.hold_blocks)
         blocks = min(design.blocks, after_free(design.quiet, 0, longest))
         fleet = merged = _Fleet(replace(design, blocks=blocks), self._counts, self._sums)
-        ends_as_one = design.coin == "staged" and not design.groups and blocks >= 2 * RAMP_FORGOTTEN_PAIRS
-        if design.coin == "fleet" or ends_as_one:
+        if design.coin == "fleet" or (design.coin == "staged" and blocks >= 2 * RAMP_FORGOTTEN_PAIRS):
             merged = _Fleet(replace(fleet.design, weights={"0": 1.0}), *_as_one(fleet.counts, fleet.sums))
         ends, confirmed = np.full((RUNS, 2), np.inf), 0
         for seed in range(RUNS):

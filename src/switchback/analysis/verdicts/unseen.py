@@ -99,8 +99,6 @@ def _fewer_bystanders(table: Table) -> str:
 def _shared(table: Table) -> str:
     """Such harm falls on both arms, unless the fleet flips together."""
     schedule = table.schedule
-    if schedule.grouped:
-        return "slow or small harm through something shared, for which it takes your word in `[groups]`"
     if schedule.sides is None and (schedule.only_together or schedule.together.all()):
         return ""
     return "harm through anything that the clusters share, since they ran opposite arms"

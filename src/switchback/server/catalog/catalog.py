@@ -712,7 +712,7 @@ def rollback_puts(rollback: Rollback) -> dict[str, bytes]:
 
 def _laid_out(experiment: Experiment, stored: Experiment | None, is_upgraded: bool) -> Experiment:
     """One that has holds keeps their layout. Any other gets the newest that every server can read."""
-    if stored and stored.tossing == experiment.tossing:
+    if stored and stored.coin == experiment.coin:
         kept = msgspec.structs.replace(experiment, layout=stored.layout, ramp_block=stored.ramp_block)
         if stored.design.hold_blocks or kept.design == stored.design:
             return kept
