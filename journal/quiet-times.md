@@ -1,5 +1,7 @@
 # Quiet times
 
+**This feature was taken out before any release had it,** since this round adds none. What follows describes it as it was built.
+
 ## Problem
 
 A team will not run an experiment through weekends or a sale. `pause` is the wrong tool: a person chooses its hours, so the verdict must distrust them,
@@ -50,5 +52,3 @@ and the first line names the longest time on treatment that was measured.
 ## A launch
 
 It is a deploy, and to undo it each weekend would be a new experiment. So it stays on, but no stage begins in a quiet time.
-
-[The method](../docs/method.md#quiet-times) has the figures from fresh seeds.

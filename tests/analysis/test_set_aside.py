@@ -102,7 +102,7 @@ def test_hours_chosen_afterwards_must_not_carry_the_verdict():
 
 def test_the_rest_of_a_hold_still_counts():
     plan = experiment(pairs=168, coin="mixed", settles_within_us=None)
-    held = list(plan.design.rounds())[1].start // 2 + 3
+    held = plan.design.round_starts[1] // 2 + 3
     sound = seals(plan, requests=20)
     found = results(Panel.of(times(sound, {held: 30, held + 1: 20})), aside((held, held + 2), plan=plan))
     assert found.verdict == "better"

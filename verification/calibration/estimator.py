@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
-from typing import Any
 
 import msgspec
 import numpy as np
@@ -16,7 +15,7 @@ from switchback.analysis.estimates.ratios import ratio_series
 from switchback.analysis.inputs.infer_design import infer_design
 from switchback.analysis.inputs.neighbours import neighbours_in
 from switchback.analysis.inputs.panel import Panel
-from switchback.analysis.inputs.table import NO_ARM, Begun, Flags, Schedule, Series, Table
+from switchback.analysis.inputs.table import NO_ARM, Begun, Schedule, Series, Table
 from switchback.analysis.plans import planning
 from switchback.analysis.report import Breakdown, Results
 from switchback.analysis.results import results
@@ -182,23 +181,9 @@ def _question(
     )
 
 
-def _in_blocks(run: Run, kept: Flags) -> Run:
-    """With nothing in the others, as `read_run` has it."""
-
-    def only(array: Any) -> Any:
-        return None if array is None else array * (kept if array.ndim == 2 else kept[:, None])
-
-    fields = "counts", "excluded", "missing", "histograms", "unrecorded", "deaths"
-    sums = {name: only(each) for name, each in run.sums.items()}
-    arms = np.where(kept, run.arms, NO_ARM).astype(np.int8)
-    return replace(run, arms=arms, sums=sums, **{name: only(getattr(run, name)) for name in fields})
-
-
 def _table(run: Run) -> Table:
     experiment = run.experiment
-    schedule = Schedule.of(experiment.design)
-    run = _in_blocks(run, schedule.free) if schedule.quiet else run
-    schedule = replace(schedule, arms=run.arms)
+    schedule = replace(Schedule.of(experiment.design), arms=run.arms)
     counts = run.counts.astype(np.float64)
     series = {name: Series(counts, run.sums[name], metric) for name, metric in experiment.metrics.items()}
     if run.histograms is not None:
@@ -217,7 +202,6 @@ def _table(run: Run) -> Table:
         begun=None if run.unrecorded is None else Begun(whole + run.unrecorded, run.unrecorded, 0 * whole),
         excluded=run.excluded[..., KEPT].sum(axis=2, dtype=np.float64),
         missing=run.missing,
-        kept=schedule.free if schedule.quiet else None,
         block_us=experiment.block_us,
         washout_us=experiment.washout_us,
         settles_within_us=experiment.settles_within_us,

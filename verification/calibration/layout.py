@@ -3,13 +3,11 @@
 from typing import Literal
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from switchback.schedule.assignment import Coin
+from switchback.schedule.assignment import Coin, arms
 from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US, Experiment, Metric
 from switchback.schedule.plan import BlockPlan
-from switchback.schedule.quiet import resolved
 from switchback.wire.stamp import Arm
 
 Floats = NDArray[np.float64]
@@ -19,7 +17,6 @@ Lengths = tuple[int, int]
 """A block and its washout, in minutes."""
 
 DAY_MINUTES = 1440
-QUIET = {"weekends": "Fri 16:00-Mon 08:00 UTC", "nights": "22:00-06:00 UTC"}
 BETTER: dict[str, Literal["lower", "higher"]] = {
     "latency_ms": "lower",
     "hit": "higher",
@@ -50,19 +47,14 @@ def experiment(
     hold_us: int | None = None,
     settles_within_us: int | None = None,
     even: bool = False,
-    quiet: str = "",
 ) -> Experiment:
-    """Clusters come busiest first. The first metric is the primary, and the only one with `quantiles`.
-
-    With `quiet`, which is one of QUIET, the run starts at a time of the week that the seed gives.
-    """
+    """Clusters come busiest first. The first metric is the primary, and the only one with `quantiles`."""
     block_minutes, washout_minutes = lengths
     shares = traffic_shares(clusters, even)
-    names = [f"cache-{rank:03}" for rank in range(1, clusters + 1)]
-    written = Experiment(
+    return Experiment(
         name="calibration",
-        weights=dict(zip(names, shares.tolist(), strict=True)),
-        start_us=seed % (7 * DAY_MINUTES) * MINUTE_US,
+        weights={f"cache-{rank:03}": float(share) for rank, share in enumerate(shares, 1)},
+        start_us=0,
         block_us=block_minutes * MINUTE_US,
         washout_us=washout_minutes * MINUTE_US,
         blocks=round(days * DAY_MINUTES / block_minutes / 2) * 2,
@@ -72,15 +64,13 @@ def experiment(
         coin=coin,
         hold_us=hold_us,
         settles_within_us=settles_within_us,
-        quiet=(QUIET[quiet],) if quiet else (),
-    )
-    return replace(resolved(written), start_us=0).newly_laid_out()
+    ).newly_laid_out()
 
 
 def scheduled_arms(experiment: Experiment) -> Arms:
     """By cluster and block."""
-    assignment = experiment.assignment()
-    rows = b"".join(assignment(cluster, 0, experiment.blocks) for cluster in experiment.weights)
+    design = experiment.design
+    rows = b"".join(arms(design, cluster, 0, experiment.blocks) for cluster in experiment.weights)
     return np.frombuffer(rows, np.int8).reshape(len(experiment.weights), -1)
 
 

@@ -25,7 +25,6 @@ from .outages import Outages
 from .own_disk import OwnDisk
 from .pauses import Pauses
 from .plan import STARTS
-from .quiet import Quiet
 from .reader_faults import ReaderFaults
 from .rebuild import Rebuild
 from .regions import Homes, Regions
@@ -64,7 +63,6 @@ STAGES = {
     "wholeness": Wholeness,
     "rebuild": Rebuild,
     "pauses": Pauses,
-    "quiet": Quiet,
     "zones": Zones,
     "regions": Regions,
     "homes": Homes,

@@ -8,7 +8,7 @@ import numpy as np
 
 from . import candidate_checks as cc
 from . import checks as c
-from . import doctor, pauses, quiet
+from . import doctor, pauses
 from . import ending_checks as ec
 from . import fleet_checks as fc
 from . import pacing_checks as pc
@@ -96,7 +96,6 @@ PARTS: dict[str, tuple[Sequence[Check], Callable[[Record], Iterator[doctor.Lie]]
     "wholeness": ((*IN_ANY_FLEET, wholeness), doctor.lies_about_wholeness),
     "rebuild": (IN_A_REBUILD, doctor.lies_about_a_rebuild),
     "pauses": ((*IN_ANY_FLEET, c.edits, c.halts, pauses.pauses), pauses.lies),
-    "quiet": ((*IN_ANY_FLEET, c.edits, quiet.quiet), quiet.lies),
     "zones": ((*IN_ANY_FLEET, fc.zones), doctor.lies_about_zones),
     "regions": ((*IN_ANY_FLEET, gc.regions, gc.nearness), gc.lies),
     "homes": (WITH_HOMES, gc.lies),

@@ -27,7 +27,6 @@ def breakdowns(panel: Panel, record: ExperimentRecord, aside: Collection[int] = 
     kept, found = kept_blocks(blocks, aside), []
     for label, values in labels.items():
         used = kept & kept_blocks(blocks, table.suspended_pairs) & _listed(record, blocks, label, values)
-        used &= table.schedule.free
         by_value: ByValue = {
             value or None: {
                 name: _series(panel, record, table, name, label, value, used) for name in table.series

@@ -13,7 +13,6 @@ HALT = "Halt it, and do not ship."
 DO_NOT_SHIP = "Do not ship."
 FIX_RECORDING = "Fix the recording."
 ALL_LEFT_OUT = "Every sealed pair was suspended or set aside."
-ALL_QUIET = "Every sealed pair was in a quiet time."
 """A headline may start with one of these. The first two hold only until the experiment's time is up."""
 SHIP = "Ship it"
 """Only a headline that starts so allows a launch. `better` alone may be about the holds so far."""
@@ -266,8 +265,6 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     """How many of `pairs` the numbers leave out because treatment was suspended in them."""
     lost_pairs: tuple[int, ...] = ()
     """Those that the numbers leave out because the servers lost blocks in them. None of them is set aside."""
-    quiet_blocks: tuple[tuple[int, int], ...] = ()
-    """The first block and the end of each quiet time, sealed or not. No number uses them."""
     planned_pairs: int | None = None
     needed_pairs: int | None = None
     """When undecided: how many more would give an 80% chance of a verdict, if the estimate is right."""

@@ -8,7 +8,6 @@ A run has one planned end, which spends most of the error. It is the end that wa
 be seen. Someone who moves it afterwards may be reacting to them, so every other end is an interim look.
 
 A pair that is set aside keeps its arms, on which the blocks after it depend, and is read as an idle one.
-A quiet pair is read as empty too, and has no arm: no toss put it on control, so it is no sample of control.
 """
 
 from collections.abc import Callable, Collection, Iterator, Sequence
@@ -37,7 +36,6 @@ from switchback.analysis.inputs.table import (
     Series,
     Stage,
     Table,
-    counted_from,
     next_block,
     ratio,
 )
@@ -92,9 +90,7 @@ def results(
     record = without_the_dropped(record)
     judge = partial(_judged, others, hidden, settles_within_us)
     case = weigh_set_asides(record, partial(weigh_losses, panel, record, judge))
-    about = {
-        field: getattr(record.experiment, field) for field in ("description", "owner", "link", "quiet_blocks")
-    }
+    about = {field: getattr(record.experiment, field) for field in ("description", "owner", "link")}
     case = case.with_numbers(winner=record.experiment.winner, **about).checked(
         earlier_looks=check_earlier_looks(case, _before_edits(panel, record, others, settles_within_us)),
         settings=check_settings(case, record),
@@ -308,7 +304,7 @@ def read_run(
     treated = (schedule.arms == Arm.TREATMENT) * kept_blocks(blocks, aside)
     suspended = suspended_pairs(tallies.suspended * treated, tallies.whole * treated, start)
     suspended = frozenset() if as_scheduled else suspended
-    kept = kept_blocks(blocks, {*aside, *suspended}) & schedule.free
+    kept = kept_blocks(blocks, {*aside, *suspended})
     requests, late_share = tallies.confirmed + tallies.excluded, ratio(late, late + tallies.whole)
     outlasted = schedule.where_begun([tallies.outlasted_control * kept, tallies.outlasted_treatment * kept])
     traffic = dict(zip(clusters, tallies.confirmed.sum(axis=1).tolist(), strict=True))
@@ -391,7 +387,7 @@ def _series(
     panel: Panel, record: ExperimentRecord, experiment: Experiment, table: Table, aside: Collection[int]
 ) -> dict[str, Series]:
     blocks = range(table.first_block, table.first_block + 2 * table.pairs)
-    series, kept = {}, kept_blocks(blocks, {*aside, *table.suspended_pairs}) & table.schedule.free
+    series, kept = {}, kept_blocks(blocks, {*aside, *table.suspended_pairs})
     for name, metric in experiment.metrics.items():
         if metric.ratio is None:
             earlier = (version.experiment.all_metrics.get(name, metric) for version, _ in record.spans())
@@ -526,7 +522,4 @@ def _schedule(record: ExperimentRecord, clusters: tuple[str, ...], blocks: range
                 while rounds and rounds[-1].blocks.stop > moved.start:
                     rounds.pop()
                 rounds.append(moved)
-    halves = sides if (sides < 0).any() else None
-    quiet = record.experiment.quiet_blocks
-    quiet = counted_from(blocks.start, quiet)
-    return Schedule(arms, matches, paired, tuple(rounds), sides=halves, quiet=quiet)
+    return Schedule(arms, matches, paired, tuple(rounds), sides=sides if (sides < 0).any() else None)

@@ -23,7 +23,7 @@ from switchback.cli.options import clusters_option
 from switchback.cli.output import clean, itemized, json_option, note, print_json, print_table, say
 from switchback.config import CONFIG_VARIABLE
 from switchback.errors import InputError, NotFoundError, SwitchbackError, UnavailableError
-from switchback.schedule import quiet, rules
+from switchback.schedule import rules
 from switchback.schedule.candidates import opened
 from switchback.schedule.changes import Change, halt_reason
 from switchback.schedule.durations import format_duration, format_instant, format_second
@@ -33,19 +33,12 @@ from switchback.schedule.versions import Version
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary
 from switchback.wording.candidates import describe_screen
 from switchback.wording.disk import outlook
-from switchback.wording.quiet import describe_quiet
 from switchback.wording.states import LABELS, pause_sentence, phase_of, standing
 
 BAND_BLOCKS = 60
 GROUP_BLOCKS = 10
 DEFAULT_ROWS = 40
-_FILE_FIELDS = {
-    "weights": "clusters",
-    "blocks": "duration",
-    "control": "arms",
-    "treatment": "arms",
-    "quiet_blocks": "quiet",
-}
+_FILE_FIELDS = {"weights": "clusters", "blocks": "duration", "control": "arms", "treatment": "arms"}
 
 file_argument = click.argument("file", type=click.File("rb"))
 force_option = click.option("--force", is_flag=True, help="Go ahead even if the disks are forecast to fill.")
@@ -116,7 +109,6 @@ def _checked(experiment: Experiment, file: BinaryIO) -> Experiment:
         rules.check_counters(experiment)
         experiment = rules.with_like_arms(experiment)
         opened(experiment)
-        quiet.check_room(experiment.newly_laid_out().design)
     except InputError as error:
         raise InputError(f"{file.name}: {error}") from error
     return experiment
@@ -143,9 +135,7 @@ def _show_change(change: Change, read: ExperimentFile, as_json: bool) -> None:
     elif not change.changed:
         say(f"Nothing changed: version {change.version} of {change.name} already says this, from {when}.")
     elif change.version == 1:
-        stored = msgspec.structs.replace(
-            read.experiment, start_us=change.effective_us, quiet_blocks=change.quiet_blocks
-        )
+        stored = msgspec.structs.replace(read.experiment, start_us=change.effective_us)
         say(f"Created {change.name}: {_describe(opened(stored.newly_laid_out()))}")
         if change.disk:
             say(outlook(change.disk))
@@ -153,8 +143,6 @@ def _show_change(change: Change, read: ExperimentFile, as_json: bool) -> None:
         say(f"Version {change.version} of {change.name} takes effect by ending it before {when}.")
     else:
         say(f"Version {change.version} of {change.name} takes effect from {when}.")
-        if read.experiment.quiet:
-            say("Quiet times that it adds count from then. To be on control sooner, use `switchback pause`.")
 
 
 @click.command()
@@ -333,13 +321,12 @@ def _describe(experiment: Experiment) -> str:
     )
     keep_us = experiment.keep_raw_us
     raw = f"\nIts raw measurements are deleted after {format_duration(keep_us)}." if keep_us else ""
-    more = "\n".join(filter(None, (describe_quiet(experiment), describe_screen(experiment))))
     return (
         f"{clusters:,} cluster{'s' * (clusters != 1)}, {experiment.blocks:,} blocks of "
         f"{format_duration(experiment.block_us)} with a washout of {format_duration(experiment.washout_us)}, "
         f"{experiment.coin} coin, {holds},\n"
         f"from {format_instant(experiment.start_us)} to {format_instant(experiment.end_us)}.{raw}"
-        f"\n{more}"
+        f"\n{describe_screen(experiment)}"
     ).rstrip()
 
 
@@ -390,14 +377,9 @@ def _print_arms(view: ScheduleView, clusters: list[str]) -> None:
         return
     count = len(view.arms[clusters[0]])
     frozen = max(0, view.horizon - view.first_block)
-    latest = view.versions[-1].experiment
-    is_quiet = [latest.is_quiet(view.first_block + at) for at in range(count)]
-    rows = {}
-    for cluster in clusters:
-        row = "".join(
-            "Q" if q and arm == "C" else arm for q, arm in zip(is_quiet, view.arms[cluster], strict=True)
-        )
-        rows[cluster] = row[:frozen] + row[frozen:].lower()
+    rows = {
+        cluster: view.arms[cluster][:frozen] + view.arms[cluster][frozen:].lower() for cluster in clusters
+    }
     for band in range(0, count, BAND_BLOCKS):
         groups = range(band, min(band + BAND_BLOCKS, count), GROUP_BLOCKS)
         first = view.first_block + band
@@ -406,8 +388,7 @@ def _print_arms(view: ScheduleView, clusters: list[str]) -> None:
             ("BLOCK", *(str(view.first_block + group) for group in groups)),
             ((cluster, *(row[g : g + GROUP_BLOCKS] for g in groups)) for cluster, row in rows.items()),
         )
-    key = "Q quiet and so on control, " * any(is_quiet)
-    say(f"\nC control, T treatment, {key}- not in the experiment. Lower case is not frozen yet.")
+    say("\nC control, T treatment, - not in the experiment. Lower case is not frozen yet.")
     screen = view.versions[-1].experiment.screen
     for step in {step.first_block: step for step in screen.steps}.values() if screen else ():
         letters = "12345678" if len(step.running) > 1 else "T"

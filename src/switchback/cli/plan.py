@@ -3,7 +3,6 @@
 import math
 import re
 from dataclasses import dataclass, replace
-from datetime import UTC, datetime
 from itertools import chain, count
 from pathlib import Path
 from typing import get_args
@@ -28,13 +27,12 @@ from switchback.api.checks import CheckRequest
 from switchback.api.totals import TotalsView
 from switchback.cli.check import ask_clusters
 from switchback.cli.client import Client, segment
-from switchback.cli.options import read_duration_us, read_instant_us
+from switchback.cli.options import read_duration_us
 from switchback.cli.output import json_option, note, print_json, print_table, say
 from switchback.errors import InputError, SwitchbackError
 from switchback.schedule.assignment import Coin
-from switchback.schedule.durations import UNITS_US, format_duration, format_second, instant_us
+from switchback.schedule.durations import UNITS_US, format_duration, format_second
 from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US, Metric
-from switchback.schedule.rules import check_start
 from switchback.spans import minus, union
 from switchback.wire.limits import MAX_CANDIDATES, NAME_PATTERN
 from switchback.wording.format import size
@@ -142,10 +140,6 @@ class _Past:
     help="How soon the change settles, if you know. The plan is then shorter.",
 )
 @click.option(
-    "--quiet", metavar="TIMES", multiple=True, help="As in the file, such as 'Sat-Sun UTC'. May repeat."
-)
-@click.option("--start", metavar="TIME", help="With --quiet: such as 2027-02-01T08:00Z. [default: now]")
-@click.option(
     "--converges-within",
     "converges_us",
     metavar="TIME",
@@ -179,8 +173,6 @@ def plan_command(
     hold_us: int | None,
     coin: Coin | None,
     settles_within_us: int | None,
-    quiet: tuple[str, ...],
-    start: str | None,
     converges_us: int | None,
     candidates: int,
     as_json: bool,
@@ -199,10 +191,6 @@ def plan_command(
         raise InputError("--prometheus and --series go together: --series http_request_duration_seconds.")
     if clusters and not metric:
         raise InputError("--cluster goes with --history.")
-    if start and not quiet:
-        raise InputError("--start goes with --quiet.")
-    start_us = read_instant_us("--start", start) if start else instant_us(datetime.now(UTC))
-    check_start(start_us)
     if file:
         past = _from_file(file, history_block_us, washout_slices)
     elif prometheus and series:
@@ -233,16 +221,9 @@ def plan_command(
         settles_within_us=past.settles_within_us if settles_within_us is None else settles_within_us,
         measured_us=past.measured_us,
         resolution=past.resolution,
-        quiet=tuple(" ".join(each.split()) for each in quiet),
-        start_us=start_us,
     )
     chosen, shortest = recommend(past.counts, past.sums, past.step_us, after_screen(question, candidates))
     notes += _notes(chosen, shortest, len(past.clusters))
-    if quiet:
-        notes.append(
-            f"From a start at {format_second(start_us)}, {format_duration(chosen.quiet_us)} of it is quiet. "
-            "Another --start can change the plan, since no hold may span a quiet time."
-        )
     if screen_us := screen_us_before(chosen, question, candidates):
         chosen = with_screen(chosen, screen_us)
         notes.append(
@@ -259,10 +240,9 @@ def plan_command(
         )
     if as_json:
         least = {"shortest_us": shortest and shortest.duration_us + screen_us, "screen_us": screen_us}
-        rest = {"weights": weights, "notes": notes}
-        print_json(msgspec.structs.asdict(chosen) | least | rest)
+        print_json(msgspec.structs.asdict(chosen) | least | {"weights": weights, "notes": notes})
     else:
-        _show(chosen, past.statistic, weights, notes, question)
+        _show(chosen, past.statistic, weights, notes, hold_us)
 
 
 def _ask_agents(clusters: tuple[str, ...], notes: list[str]) -> int:
@@ -421,11 +401,7 @@ def _notes(plan: Plan, shortest: Plan | None, clusters: int) -> list[str]:
 
 
 def _show(
-    plan: Plan,
-    statistic: str,
-    weights: dict[str, float],
-    notes: list[str],
-    question: Question,
+    plan: Plan, statistic: str, weights: dict[str, float], notes: list[str], hold_us: int | None
 ) -> None:
     relative = (
         f" ({plan.detectable / abs(plan.level):.2%} of the {statistic}, {plan.level:.4g})"
@@ -450,7 +426,7 @@ def _show(
         "block": plan.block_us,
         "washout": plan.washout_us,
         "duration": plan.duration_us,
-        "hold": question.hold_us,
+        "hold": hold_us,
         "settles_within": plan.settles_within_us,
     }
     for key, value_us in lengths.items():
@@ -458,8 +434,6 @@ def _show(
             say(f'{key} = "{format_duration(value_us)}"')
     if plan.coin != DEFAULT_COIN:
         say(f'coin = "{plan.coin}"')
-    if question.quiet:
-        say(f"quiet = {msgspec.json.encode(question.quiet).decode()}")
     shares = (
         f"{msgspec.json.encode(name).decode()} = {share:.3g}" for name, share in weights.items() if share
     )

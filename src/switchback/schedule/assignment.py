@@ -15,29 +15,23 @@ tied to an hour of the day. Under `matched`, each match puts one cluster in each
 halves run that same schedule on opposite arms.
 
 That is layout 2. In layout 1, lengths are fixed, every fourth round of `staged` is long on both arms, and
-`matched` holds each match in one round of four, as `fleet` does in either.
-
-Quiet pairs are on control under any coin. The first short pairs wait for them, and `holds` moves the rounds.
-
-Under `mixed`, most short pairs are on the fleet's toss, and the rounds take each kind of toss in turn.
+`matched` holds each match in one round of four, as `fleet` does in either. Under `mixed`, most short pairs
+are on the fleet's toss, and the rounds take each kind of toss in turn.
 
 Every toss is a byte of a BLAKE3 stream named by the seed, the experiment and the match. A running experiment
 must get the same arms from every later release, so nothing here may change what it returns.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from functools import cached_property, lru_cache
 from itertools import accumulate
-from operator import attrgetter, itemgetter
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 from blake3 import blake3
 
 from switchback.errors import InputError
-from switchback.schedule.holds import LONG, HeldRound, Lengths, after_free, laid_around
-from switchback.spans import Spans
 
 Coin = Literal["staged", "mixed", "matched", "fleet", "independent"]
 
@@ -74,6 +68,14 @@ UNEVEN_HALVES = 0.05
 _CONTEXT = "switchback 2027-01-05 assignment v1"
 
 
+class HeldRound(NamedTuple):
+    number: int
+    start: int
+    hold: int
+    second_hold: int
+    """Its first block, and the blocks of each of its two holds."""
+
+
 class Design(msgspec.Struct, frozen=True, dict=True):
     name: str
     seed: int
@@ -92,12 +94,6 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     ramp_block: int = 0
     """Under the staged coin, the even block at which the fleet first meets this treatment."""
     layout: Layout = 1
-    quiet: Spans = ()
-    """Whole pairs of blocks."""
-
-    def after_ramp(self, pairs: int) -> int:
-        """The pair that comes so many after the ramp's own. Quiet ones do not count."""
-        return after_free(self.quiet, self.ramp_block, 2 * pairs) // 2
 
     @cached_property
     def is_shaken(self) -> bool:
@@ -173,15 +169,14 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         grows = self._holds_fleet and self.hold_us is None and self.settles_blocks == self._default_settles
         return int(LONG_HOLD * self.hold_blocks) // 2 * 2 if grows else self.hold_blocks
 
+    @property
+    def round_starts(self) -> list[int]:
+        return [each.start for each in self.rounds()]
+
     def rounds(self, first_block: int = 0, end_block: int | None = None) -> Iterator[HeldRound]:
         """Those that touch these blocks, in order."""
         end_block = self.blocks if end_block is None else end_block
         if not (hold := self.hold_blocks):
-            return
-        if self.quiet:
-            laid = self._around_quiet
-            first = bisect_right(laid, first_block, key=attrgetter("end"))
-            yield from laid[first : bisect_left(laid, end_block, key=attrgetter("start"))]
             return
         if self.is_shaken:
             yield from self._shaken_rounds(first_block, end_block)
@@ -192,30 +187,6 @@ class Design(msgspec.Struct, frozen=True, dict=True):
         starts = self._even_starts
         for number in range(bisect_right(starts, first_block - 2 * hold), bisect_left(starts, end_block)):
             yield HeldRound(number, starts[number], hold, hold)
-
-    @cached_property
-    def _around_quiet(self) -> list[HeldRound]:
-        if not (usual := list(msgspec.structs.replace(self, quiet=()).rounds())):
-            return []
-        opened = after_free(self.quiet, self.ramp_block, usual[0].start - self.ramp_block)
-        hold = self.hold_blocks
-        most = 2 * int(LONG * hold / 2) if self.is_shaken and self.hold_us is None else hold
-        return laid_around(
-            usual, self.quiet, opened, self.blocks, Lengths(self.shortest_hold_blocks, hold, most)
-        )
-
-    @property
-    def shortest_hold_blocks(self) -> int:
-        return min(self.hold_blocks, self.settles_blocks)
-
-    @property
-    def lost_its_holds(self) -> bool:
-        """Whether only its quiet times keep it from holding its busiest cluster."""
-        has, had = (
-            bool(rounds_of(each, self.matches[0][0], 0, self.blocks))
-            for each in (self, msgspec.structs.replace(self, quiet=()))
-        )
-        return had and not has
 
     def _shaken_rounds(self, first_block: int, end_block: int) -> Iterator[HeldRound]:
         """They come in cycles of one length, whose last stretch takes up what the shaking leaves."""
@@ -264,7 +235,7 @@ class Design(msgspec.Struct, frozen=True, dict=True):
 
     def _staged_rounds(self, first_block: int, end_block: int) -> Iterator[HeldRound]:
         """The last is shortened to fit, and the stretches move each round to other hours of the day."""
-        hold, least = self.hold_blocks, self.shortest_hold_blocks
+        hold, least = self.hold_blocks, min(self.hold_blocks, self.settles_blocks)
         stretch = max(hold // 8 * 2, SHORTEST_HOLD_BLOCKS)
         holds = [*[hold] * (LONG_ROUND_EVERY - 1), self.longest_hold_blocks]
         period = sum(2 * each + stretch for each in holds)
@@ -361,27 +332,14 @@ def arms(design: Design, cluster: str, first_block: int, count: int) -> bytes:
     """The arm of each of `count` blocks, a byte each: 0 for control and 1 for treatment."""
     if count <= 0:
         return b""
-    return quieted(design.quiet, first_block, _tossed_arms(design, cluster, first_block, count))
-
-
-def quieted(quiet: Spans, first_block: int, tossed: bytes) -> bytes:
-    """These arms, but for control in the quiet blocks."""
-    result = bytearray(tossed)
-    for first, end in quiet[bisect_right(quiet, first_block, key=itemgetter(1)) :]:
-        if first >= first_block + len(result):
-            break
-        _fill(result, first - first_block, end - first, 0)
-    return bytes(result)
-
-
-def _tossed_arms(design: Design, cluster: str, first_block: int, count: int) -> bytes:
     if design.coin == "independent":
         return _draw(design, f"block/{cluster}", first_block, count).translate(_LOW_BIT[0])
     if design.coin in ("staged", "mixed") or design.is_shaken:
         own = _mixed_arms(design, cluster, first_block, first_block + count)
         return own.translate(_LOW_BIT[cluster in design.second_half])
 
-    leader = "" if design.coin == "fleet" else design.matches[design.match_of[cluster]][0]
+    index = design.match_of[cluster]
+    leader = "" if design.coin == "fleet" else design.matches[index][0]
     side = int(design.coin == "matched" and cluster != leader)
     first_pair = first_block // 2
     pairs = (first_block + count + 1) // 2 - first_pair
@@ -391,8 +349,10 @@ def _tossed_arms(design: Design, cluster: str, first_block: int, count: int) -> 
     result[1::2] = tosses.translate(_LOW_BIT[1 - side])
     result = result[first_block % 2 :][:count]
 
-    for held in rounds_of(design, cluster, first_block, first_block + count):
-        _hold(result, first_block, held, _LOW_BIT[side][_draw(design, f"hold/{leader}", held.number, 1)[0]])
+    hold, end = design.hold_blocks, first_block + count
+    for held in held_rounds(design, index, first_block, end):
+        arm = _LOW_BIT[side][_draw(design, f"hold/{leader}", held, 1)[0]]
+        _hold(result, 2 * held * hold - first_block, hold, hold, arm)
     return bytes(result)
 
 
@@ -406,16 +366,16 @@ def _mixed_arms(design: Design, cluster: str, first_block: int, end_block: int) 
         orders[at - first_pair] = own[at - first_pair]
     result = bytearray(2 * pairs)
     result[0::2], result[1::2] = orders, orders.translate(_LOW_BIT[1])
-    ramp = 2 * (design.after_ramp(0) - first_pair)
+    ramp = design.ramp_block - 2 * first_pair
     if design.coin == "staged" and 0 <= ramp < len(result) and cluster not in design.first_treated:
         result[ramp : ramp + 2] = bytes(2)
     result = result[first_block % 2 :][: end_block - first_block]
 
-    for held in design.rounds(first_block, end_block):
-        whole = _is_fleet_round(design, held.number)
+    for number, start, hold, after in design.rounds(first_block, end_block):
+        whole = _is_fleet_round(design, number)
         stream, side = ("hold/", _LOW_BIT[0]) if whole else (f"hold/{leader}", as_match)
-        first_arm = 1 if held.hold > held.second_hold else side[_draw(design, stream, held.number, 1)[0]]
-        _hold(result, first_block, held, first_arm)
+        first_arm = 1 if hold > after else side[_draw(design, stream, number, 1)[0]]
+        _hold(result, start - first_block, hold, after, first_arm)
     return bytes(result)
 
 
@@ -424,18 +384,18 @@ def on_fleet_toss(design: Design, first_block: int, end_block: int) -> list[bool
     if design.coin not in ("staged", "mixed") and not design.is_shaken:
         return [design.coin == "fleet"] * (end_block - first_block)
     matched = set(_matched_pairs(design, first_block // 2, (end_block + 1) // 2))
-    flags = bytearray(block // 2 not in matched for block in range(first_block, end_block))
-    for held in design.rounds(first_block, end_block):
-        for start, count in held.holds:
-            _fill(flags, start - first_block, count, _is_fleet_round(design, held.number))
-    return list(map(bool, flags))
+    flags = [block // 2 not in matched for block in range(first_block, end_block)]
+    for number, start, hold, after in design.rounds(first_block, end_block):
+        low, high = max(start - first_block, 0), min(start - first_block + hold + after, len(flags))
+        flags[low:high] = [_is_fleet_round(design, number)] * (high - low)
+    return flags
 
 
-def _matched_pairs(design: Design, first_pair: int, end_pair: int) -> Sequence[int]:
+def _matched_pairs(design: Design, first_pair: int, end_pair: int) -> tuple[int, ...]:
     if design.coin == "mixed":
         return _rotating_pairs(first_pair, end_pair)
-    end = design.after_ramp(2 * (design.coin == "staged"))
-    return range(max(design.after_ramp(0) + 1, first_pair), min(end, end_pair))
+    second = design.ramp_block // 2 + 1
+    return (second,) * (first_pair <= second < end_pair and design.coin == "staged")
 
 
 @lru_cache(maxsize=16)
@@ -451,27 +411,26 @@ def _is_fleet_round(design: Design, number: int) -> bool:
     return (design.coin != "mixed" or number % 2 == 1) and not design.settles_in_washout
 
 
-def _hold(result: bytearray, first_block: int, held: HeldRound, first_arm: int) -> None:
-    for half, (start, count) in enumerate(held.holds):
-        _fill(result, start - first_block, count, first_arm ^ half)
+def _hold(result: bytearray, start: int, hold: int, after: int, first_arm: int) -> None:
+    """Write the part of a round that falls inside `result`."""
+    for half in (0, 1):
+        low, high = max(start + half * hold, 0), min(start + hold + half * after, len(result))
+        if low < high:
+            result[low:high] = bytes([first_arm ^ half]) * (high - low)
 
 
-def _fill(result: bytearray, start: int, count: int, value: int) -> None:
-    """Write the part that falls inside `result`."""
-    if (low := max(start, 0)) < (high := min(start + count, len(result))):
-        result[low:high] = bytes([value]) * (high - low)
-
-
-def rounds_of(design: Design, cluster: str, first_block: int, end_block: int) -> list[HeldRound]:
-    """Those that hold the cluster, and touch these blocks."""
-    rounds = list(design.rounds(first_block, end_block))
-    if not rounds or design.coin not in ("matched", "fleet") or design.is_shaken:
-        return rounds
+def held_rounds(design: Design, match: int, first_block: int, end_block: int) -> range:
+    """Under the matched and fleet coins: the numbers of the match's held rounds that touch these blocks."""
+    length = 2 * design.hold_blocks
+    if not length:
+        return range(0)
     # Each four matches in order of traffic take their turns in a seeded order.
-    match = design.match_of[cluster]
     lots = _draw(design, "turn", match // ROTATION * ROTATION * 8, ROTATION * 8)
     turn = sorted(range(ROTATION), key=lambda i: lots[8 * i : 8 * i + 8])[match % ROTATION]
-    return [each for each in rounds if each.number % ROTATION == turn]
+    first = first_block // length
+    return range(
+        first + (turn - first) % ROTATION, min(-(-end_block // length), design.blocks // length), ROTATION
+    )
 
 
 _LOW_BIT = tuple(bytes((byte & 1) ^ side for byte in range(256)) for side in (0, 1))

@@ -17,18 +17,7 @@ def opened(experiment: Experiment) -> Experiment:
     most, design = short_blocks(len(names), experiment.blocks), experiment.design
     stay = long_stay(len(experiment.keep), experiment.blocks, design.settles_blocks)
     screen = Screen(short_blocks=most, long_stay=1 if design.settles_in_washout else stay, steps=())
-    return _unbroken(stepped(replace(experiment, screen=screen), Step(running=names)))
-
-
-def _unbroken(experiment: Experiment) -> Experiment:
-    if (
-        experiment.quiet_blocks
-        and experiment.is_screening
-        and experiment.screen
-        and experiment.screen.long_stay > 1
-    ):
-        raise refuse("quiet", "it could break the long stays that `keep` asks for. Remove one of the two.")
-    return experiment
+    return stepped(replace(experiment, screen=screen), Step(running=names))
 
 
 def check_room(candidates: int, blocks: int, block_us: int) -> None:
@@ -65,7 +54,7 @@ def continued(stored: Experiment, edited: Experiment) -> Experiment:
             "Put it back, or halt and create a new experiment.",
         )
     assert stored.screen
-    return _unbroken(_with_screen(edited, stored.screen))
+    return _with_screen(edited, stored.screen)
 
 
 def _with_screen(experiment: Experiment, screen: Screen) -> Experiment:

@@ -13,7 +13,7 @@ import msgspec
 
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
-from switchback.schedule import candidates, quiet
+from switchback.schedule import candidates
 from switchback.schedule.durations import format_duration, format_instant
 from switchback.schedule.experiment import MIN_PAIRS, MINUTE_US, Experiment
 from switchback.schedule.forecast import DiskForecast
@@ -34,7 +34,7 @@ from switchback.schedule.versions import (
     Trip,
     Version,
 )
-from switchback.spans import Spans, minus
+from switchback.spans import minus
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.limits import MAX_EXPERIMENTS
 
@@ -66,7 +66,6 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     end_us: int
     webhook_changed: bool = False
     disk: DiskForecast | None = None
-    quiet_blocks: Spans = ()
 
     @classmethod
     def of(cls, version: Version, changed: bool) -> "Change":
@@ -80,7 +79,6 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
             effective_us=experiment.start_of(version.first_block),
             blocks=experiment.blocks,
             end_us=experiment.end_us,
-            quiet_blocks=experiment.quiet_blocks,
         )
 
 
@@ -113,7 +111,6 @@ def create(
     check_sealing_rate(experiment)
     check_counters(experiment)
     _check_start(experiment, now_us)
-    quiet.check_room(experiment.design)
     return admitted(
         records, ExperimentRecord.begin(candidates.opened(experiment), now_us, author, request), now_us
     )
@@ -144,9 +141,6 @@ def edit(
     _check_set_asides(stored, experiment)
     same = before.settings_key == experiment.settings_key and before.coin == experiment.coin
     experiment = _with_ramp_at(experiment, before.ramp_block if same else record.horizon)
-    experiment = quiet.from_horizon(experiment, before, record.horizon)
-    if experiment.quiet_blocks != before.quiet_blocks:
-        quiet.check_room(experiment.design)
     experiment = candidates.continued(before, experiment) if record.horizon else candidates.opened(experiment)
     return admitted(records, record.extended(experiment, now_us, author, request), now_us)
 
@@ -441,7 +435,6 @@ def _say_the_same(stored: Experiment, given: Experiment) -> bool:
     """Where the ramp begins is the servers' to say, and so are the layout, a screen and what is implied."""
     stored = without_implied(candidates.as_written(stored))
     given = msgspec.structs.replace(without_implied(given), layout=stored.layout)
-    given = msgspec.structs.replace(given, quiet_blocks=stored.quiet_blocks)
     return stored.canonical() == _with_ramp_at(given, stored.ramp_block).canonical()
 
 

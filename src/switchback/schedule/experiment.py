@@ -15,10 +15,9 @@ from typing import Any, Literal, TypeVar
 import msgspec
 
 from switchback.clock import SECOND_US
-from switchback.schedule.assignment import NEWEST_LAYOUT, Coin, Design, Layout, arms, quieted
+from switchback.schedule.assignment import NEWEST_LAYOUT, Coin, Design, Layout, arms
 from switchback.schedule.plan import slice_edges_us
 from switchback.schedule.screen import Screen, Turns
-from switchback.spans import Spans
 from switchback.wire.limits import MAX_LABEL_CHARACTERS, guard_us_of
 from switchback.wire.rounding import EXACT_BITS
 from switchback.wire.series import SeriesRule
@@ -181,10 +180,6 @@ class Experiment(
     description: str = ""
     owner: str = ""
     link: str = ""
-    quiet: tuple[str, ...] = ()
-    """The times to keep on control, as the file has them. See `schedule.quiet`."""
-    quiet_blocks: Spans = ()
-    """The servers work these out from them."""
 
     @property
     def is_screening(self) -> bool:
@@ -210,15 +205,9 @@ class Experiment(
         if self.screen is None or self.winner:
             return partial(arms, design or self.design)
         ranked = sorted(self.weights, key=lambda cluster: (-self.weights[cluster], cluster))
-        turns = Turns(
+        return Turns(
             self.name, self.seed, {name: at for at, name in enumerate(ranked)}, self.screen.steps[-1]
-        )
-        return lambda cluster, first, count: quieted(
-            self.quiet_blocks, first, turns.arms(cluster, first, count)
-        )
-
-    def is_quiet(self, block: int) -> bool:
-        return any(first <= block < end for first, end in self.quiet_blocks)
+        ).arms
 
     @property
     def primary_metric(self) -> str:
@@ -308,7 +297,6 @@ class Experiment(
             settles_within_us=self.settles_within_us,
             ramp_block=self.ramp_block,
             layout=self.layout,
-            quiet=self.quiet_blocks,
         )
 
     def newly_laid_out(self) -> "Experiment":

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import msgspec
 
 from switchback.errors import InputError
-from switchback.schedule import halt_limits, quiet, rules
+from switchback.schedule import halt_limits, rules
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import format_duration, format_instant, instant_us, parse_duration_us
 from switchback.schedule.experiment import (
@@ -44,7 +44,6 @@ EXAMPLES = {
     "coin": 'coin = "matched"',
     "hold": 'hold = "12h"',
     "settles_within": 'settles_within = "2m"',
-    "quiet": quiet.EXAMPLE,
     "keep_raw": 'keep_raw = "2d"',
     "keep": 'keep = ["lfu"]',
     "auto_halt": "auto_halt = false",
@@ -107,7 +106,6 @@ def parse_experiment(content: bytes, source: str) -> ExperimentFile:
         fields = _load(content)
         experiment = _experiment(fields)
         rules.check(experiment)
-        experiment = quiet.resolved(experiment)
         for name, metric in experiment.metrics.items():
             halt_limits.check(name, metric)
         if webhook := _typed("webhook", fields.get("webhook", ""), str):
@@ -198,16 +196,8 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
         reported=reported,
         description=" ".join(_typed("description", fields.get("description", ""), str).split()),
         owner=_typed("owner", fields.get("owner", ""), str).strip(),
-        quiet=_quiet(fields.get("quiet", [])),
         link=_typed("link", fields.get("link", ""), str).strip(),
     )
-
-
-def _quiet(value: Any) -> tuple[str, ...]:
-    """TOML reads a day that has no quotes as a date."""
-    listed = value if type(value) is list else [value]
-    texts = (str(each) if type(each) is date else _typed("quiet", each, str) for each in listed)
-    return tuple(dict.fromkeys(" ".join(each.split()) for each in texts))
 
 
 def _with_primary_quantile(metrics: dict[str, Metric], primary: str) -> dict[str, Metric]:
@@ -252,7 +242,7 @@ def _worth(field: str, value: Any) -> tuple[float, str]:
 
 
 def _notes(experiment: Experiment, duration_us: int) -> list[str]:
-    notes = quiet.notes(experiment)
+    notes = []
     if (runs_us := experiment.blocks * experiment.block_us) != duration_us:
         notes.append(
             f"`duration` is not a whole number of pairs of blocks, so the experiment runs for "

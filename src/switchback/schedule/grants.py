@@ -19,10 +19,10 @@ from math import inf
 import msgspec
 
 from switchback.clock import SECOND_US
-from switchback.schedule.assignment import Design, rounds_of
+from switchback.schedule.assignment import Design, held_rounds
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.thresholds import thresholds_of
-from switchback.schedule.versions import ExperimentRecord, Version
+from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.messages import ExperimentGrant, GrantedRun, Threshold
 from switchback.wire.rounding import EXACT_BITS, Rounding, Use
 from switchback.wire.stamp import Arm
@@ -99,9 +99,11 @@ def rounding(records: Iterable[ExperimentRecord], cluster: str, now_us: int) -> 
 
 
 def _holds(design: Design, cluster: str, blocks: range) -> tuple[tuple[int, int], ...]:
-    return tuple(
-        hold for each in rounds_of(design, cluster, blocks.start, blocks.stop) for hold in each.holds
-    )
+    rounds = list(design.rounds(blocks.start, blocks.stop))
+    if rounds and design.coin in ("matched", "fleet") and not design.is_shaken:
+        own = held_rounds(design, design.match_of[cluster], blocks.start, blocks.stop)
+        rounds = [each for each in rounds if each.number in own]
+    return tuple(hold for r in rounds for hold in ((r.start, r.hold), (r.start + r.hold, r.second_hold)))
 
 
 class Schedule:
@@ -143,7 +145,9 @@ class Schedule:
                     rules := version.experiment.series_rules,
                     version.experiment.washout_us if rules else 0,
                     missing_after_us=version.experiment.missing_after_us if rules else 0,
-                    holds=self._holds(version, cluster, blocks),
+                    holds=()
+                    if version.experiment.is_screening
+                    else _holds(self._designs[version.number], cluster, blocks),
                     names=(names := tuple(version.experiment.arms) if version.experiment.candidates else ()),
                     withdrawn=tuple(arm for arm, name in enumerate(names) if name in withdrawn),
                     may_evict=version.experiment.may_evict,
@@ -152,14 +156,6 @@ class Schedule:
             for version, blocks in self.record.spans(first_block, end_block)
             if cluster in version.experiment.weights
         )
-
-    def _holds(self, version: Version, cluster: str, blocks: range) -> tuple[tuple[int, int], ...]:
-        """A quiet time is one on control, so nothing restarts in it."""
-        design = self._designs[version.number]
-        quiet = (
-            (first, end - first) for first, end in design.quiet if first < blocks.stop and blocks.start < end
-        )
-        return *quiet, *(() if version.experiment.is_screening else _holds(design, cluster, blocks))
 
     def _unless_cancelled(self, run: GrantedRun) -> GrantedRun:
         """An edit that had not taken effect by a halt never does, so the control of that moment stays."""

@@ -18,7 +18,6 @@ from switchback.schedule.versions import (
     Trip,
     Version,
 )
-from switchback.spans import Span
 
 MAX_CELLS = 4_000_000
 """Clusters times blocks, in one answer."""
@@ -61,16 +60,6 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     """Those that have not been dropped. If there is only one, it has won."""
     paused: tuple[Pause, ...] = ()
     """The pauses that are in force."""
-    quiet: tuple[str, ...] = ()
-    """As its file has them."""
-    next_quiet_us: Span | None = None
-    """The whole pairs of the present quiet time, or else of the next."""
-
-    @property
-    def is_quiet(self) -> bool:
-        if self.block is None or self.next_quiet_us is None:
-            return False
-        return self.next_quiet_us[0] <= self.start_us + self.block * self.block_us
 
     @property
     def halted_itself(self) -> Trip | HaltingVerdict | None:
@@ -80,8 +69,6 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def of(cls, record: ExperimentRecord, now_us: int) -> "Summary":
         experiment = record.experiment
         state = record.state(now_us)
-        quiet_us = ((experiment.start_of(a), experiment.start_of(b)) for a, b in experiment.quiet_blocks)
-        to_come = (each for each in quiet_us if now_us < each[1] and state in ("waiting", "running"))
         return cls(
             name=record.name,
             state=state,
@@ -105,8 +92,6 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             gaps=record.gaps,
             candidates=experiment.screen.steps[-1].running if experiment.screen else (),
             paused=record.paused(now_us),
-            quiet=experiment.quiet,
-            next_quiet_us=next(to_come, None),
         )
 
 

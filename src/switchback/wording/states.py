@@ -22,7 +22,6 @@ from switchback.schedule.views import Summary
 from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.stamp import Arm, Status
 from switchback.wording.format import NAMED, count, instant, span
-from switchback.wording.quiet import quiet_progress, quiet_sentence
 
 LABELS: dict[Phase, str] = {
     "not_started": "Not started",
@@ -136,7 +135,7 @@ def progress(summary: Summary, phase: Phase) -> str:
     """A few words, for a list."""
     if phase == "not_started":
         return f"starts {instant(summary.start_us)}"
-    return f"{blocks_run(summary):,} of {count(summary.planned_blocks, 'block')} run{quiet_progress(summary)}"
+    return f"{blocks_run(summary):,} of {count(summary.planned_blocks, 'block')} run"
 
 
 def standing(summary: Summary, phase: Phase, receipts: str = "") -> str:
@@ -167,15 +166,13 @@ def standing(summary: Summary, phase: Phase, receipts: str = "") -> str:
         where = f"{'Running' if phase == 'running' else 'In'} block {summary.block:,} of {summary.blocks:,}."
         running = f"{where} The last one ends at {instant(summary.end_us)}."
         running += f" It is screening {', '.join(summary.candidates)}." * (len(summary.candidates) > 1)
-        running = " ".join(
-            filter(None, (pause_sentence(summary.paused), receipts, running, quiet_sentence(summary)))
-        )
+        running = " ".join(filter(None, (pause_sentence(summary.paused), receipts, running)))
         return f"{running} {suspensions(summary)}" if summary.suspended else running
     if phase == "not_started":
         start = (
             f"Not started. It begins at {instant(summary.start_us)}, and ends at {instant(summary.end_us)}."
         )
-        return " ".join(filter(None, (start, pause_sentence(summary.paused), quiet_sentence(summary))))
+        return f"{start} {pause_sentence(summary.paused)}".rstrip()
     unsealed = ", but not all of its blocks are sealed" if phase == "sealing" else ""
     return f"Its last block ended at {instant(summary.end_us)}{unsealed}."
 

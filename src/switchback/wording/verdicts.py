@@ -209,7 +209,7 @@ def _why_earlier(results: Results) -> str:
 
 
 def left_out(results: Results) -> list[LeftOut]:
-    """The blocks that the numbers do not use."""
+    """The sealed blocks that the numbers do not use."""
     spans = []
     if results.seals and results.seals.first_block:
         spans.append(LeftOut(0, results.seals.first_block, _why_earlier(results)))
@@ -219,7 +219,7 @@ def left_out(results: Results) -> list[LeftOut]:
             spans[-1] = spans[-1]._replace(end_block=2 * pair + 2)
         else:
             spans.append(LeftOut(2 * pair, 2 * pair + 2, why))
-    return [*(LeftOut(*each, "quiet") for each in results.quiet_blocks), *spans]
+    return spans
 
 
 def pairs_left_out(results: Results) -> list[int]:
@@ -254,17 +254,10 @@ def omissions(results: Results) -> str:
 def evidence(results: Results) -> str:
     if results.ranking and not results.winner:
         return f"From {count(results.ranking.blocks, 'block')} of the screen."
-    sealed = range(results.seals.first_block // 2, results.seals.last_block // 2 + 1) if results.seals else ()
-    quiet = {
-        pair for first, end in results.quiet_blocks for pair in range(first // 2, end // 2) if pair in sealed
-    }
-    used = results.pairs - results.suspended_pairs - len(quiet.union(pairs_left_out(results)))
-    besides = f" ({len(quiet):,} more {'was' if len(quiet) == 1 else 'were'} quiet)" * bool(quiet)
+    used = results.pairs - results.suspended_pairs - len(pairs_left_out(results))
     pairs = count(used, "pair")
     if results.planned_pairs is not None and not results.running and results.look != "final":
-        early = "It did not stop at its planned end, so this counts as an early look."
-        return f"From {pairs} of blocks{besides}. {early}"
+        return f"From {pairs} of blocks. It did not stop at its planned end, so this counts as an early look."
     if results.planned_pairs is not None:
         pairs = f"{used:,} of {count(results.planned_pairs, 'pair')}"
-    look = "the planned end" if results.look == "final" else "an early look"
-    return f"From {pairs} of blocks{besides}, at {look}."
+    return f"From {pairs} of blocks, at {'the planned end' if results.look == 'final' else 'an early look'}."

@@ -253,15 +253,15 @@ _ALSO_ON_40 = *_EVERYWHERE, "daily-incidents", "daily-incidents-limit", "meltdow
 _ALSO_ON_1 = *_EVERYWHERE, "daily-incidents", "daily-incidents-limit", "blips-limit", "near-the-limit"
 
 
-def only(names: Sequence[str], fleet: Fleet) -> list[Case]:
+def _only(names: Sequence[str], fleet: Fleet) -> list[Case]:
     return [case for case in _cases(fleet) if case.name.split("/")[1] in names]
 
 
 # A run with incidents in each of 40 clusters takes ten times as long as one with four.
 CASES = [
     *_cases(Fleet(4, (60, 30))),
-    *only(_ALSO_ON_1, Fleet(1, (60, 30))),
-    *only(_EVERYWHERE, Fleet(4, (20, 5))),
-    *only(_ALSO_ON_40, Fleet(40, (60, 30))),
-    *only(_EVERYWHERE, Fleet(40, (20, 5))),
+    *_only(_ALSO_ON_1, Fleet(1, (60, 30))),
+    *_only(_EVERYWHERE, Fleet(4, (20, 5))),
+    *_only(_ALSO_ON_40, Fleet(40, (60, 30))),
+    *_only(_EVERYWHERE, Fleet(40, (20, 5))),
 ]

@@ -87,7 +87,6 @@ class Fleet:
     """Another server takes over the watch whenever harm has lasted 20 s."""
     stores_levels: bool = True
     """Or else it has only the seals."""
-    quiet: str = ""
 
 
 class Outcome(NamedTuple):
@@ -103,9 +102,7 @@ class Outcome(NamedTuple):
 
 
 def experiment_for(fleet: Fleet, random: np.random.Generator) -> Experiment:
-    plan = layout.experiment(
-        fleet.clusters, fleet.lengths, fleet.days, new_seed(random), ("latency_ms",), quiet=fleet.quiet
-    )
+    plan = layout.experiment(fleet.clusters, fleet.lengths, fleet.days, new_seed(random), ("latency_ms",))
     return replace(plan, metrics={**plan.metrics, "error": Metric("lower", halt_above=fleet.limit)})
 
 

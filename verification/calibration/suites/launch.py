@@ -82,12 +82,11 @@ class Setting:
     outages: bool = False
     busy: bool = False
     """With deploys, fewer retries under treatment, and three guardrails that it does not touch."""
-    quiet: str = ""
 
     def label(self) -> str:
         extras = [self.coin] * (self.coin != DEFAULT_COIN) + ["file"] * self.from_file
         extras += ["declared"] * (self.settles_within_us is not None)
-        extras += filter(None, [self.noise, self.quiet])
+        extras += [self.noise] if self.noise else []
         return "-".join([layout.label(self.clusters, self.lengths, self.days), *extras])
 
     def experiment(self, random: np.random.Generator) -> Experiment:
@@ -101,11 +100,10 @@ class Setting:
             else ("latency_ms", "error")[: 1 + bool(self.errors)],
             coin=self.coin,
             settles_within_us=self.settles_within_us,
-            quiet=self.quiet,
         )
 
-    def draw(self, random: np.random.Generator, experiment: Experiment | None = None) -> Run:
-        experiment = experiment or self.experiment(random)
+    def draw(self, random: np.random.Generator) -> Run:
+        experiment = self.experiment(random)
         world, strain = _noisy_world(experiment, self.noise or str(random.choice(NOISES)), random)
         if self.steered:
             arms = layout.scheduled_arms(experiment).repeat(self.lengths[0], axis=1).astype(np.float64)

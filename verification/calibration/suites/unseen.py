@@ -162,19 +162,14 @@ SOUND: dict[str, Callable[[Scene], Unseen]] = {
 }
 
 
-def case(name: str, clusters: int, counted: bool = True, quiet: str = "") -> Case:
+def case(name: str, clusters: int, counted: bool = True) -> Case:
     label = f"unseen/{name}/{layout.label(clusters, LENGTHS, DAYS)}{'' if counted else '-uncounted'}"
     score = _score_harm if name in HARMS else _score_sound
-    label += f"-{quiet}" * bool(quiet)
-    return Case(
-        label, partial(_trial, name, clusters, counted, quiet), score, binding=counted or name in SOUND
-    )
+    return Case(label, partial(_trial, name, clusters, counted), score, binding=counted or name in SOUND)
 
 
-def _trial(
-    name: str, clusters: int, counted: bool, quiet: str, random: np.random.Generator
-) -> tuple[str, set[str]]:
-    experiment = layout.experiment(clusters, LENGTHS, DAYS, new_seed(random), ("latency_ms",), quiet=quiet)
+def _trial(name: str, clusters: int, counted: bool, random: np.random.Generator) -> tuple[str, set[str]]:
+    experiment = layout.experiment(clusters, LENGTHS, DAYS, new_seed(random), ("latency_ms",))
     arms, world = layout.scheduled_arms(experiment), World.draw(experiment, random)
     blocks = np.indices(arms.shape)[1]
     stay = blocks - np.maximum.accumulate(np.where(arms, -1, blocks), axis=1)

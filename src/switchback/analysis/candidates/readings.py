@@ -31,8 +31,6 @@ class Readings:
         """By metric: the values, and the traffic behind them, which is 0 where there is no value."""
         self.failures = np.zeros((2, len(clusters), 0))
         """The deaths, and the share of requests that went unrecorded. NaN where nobody counted."""
-        self.quiet: set[int] = set()
-        """These blocks have no values."""
 
     def reach(self, blocks: int) -> None:
         if (more := blocks - self.arms.shape[1]) > 0:
@@ -46,9 +44,6 @@ class Readings:
         self.reach(plan.block + 1)
         cell = self.rows[seal.cluster], plan.block
         self.arms[cell] = self.names.index(record.arm_name(plan.version, plan.arm))
-        if record.experiment.is_quiet(plan.block):
-            self.quiet.add(plan.block)
-            return
         self.failures[:, *cell] = _failures(seal)
         left_out = sum(sum(counts[KEPT]) for counts in seal.excluded.values())
         if ran_its_arm(sum(seal.confirmed[KEPT]), left_out) and Status.SUSPENDED.label not in seal.excluded:

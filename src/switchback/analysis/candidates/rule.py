@@ -88,17 +88,9 @@ class _Look:
         return step if dropped else None
 
     def _measured(self) -> list[str]:
-        """In the last two rounds. One that is suspended, or cannot be applied, must not put others out.
-
-        A round that has a quiet block may lack any of them, so it is not one of the two.
-        """
-        readings, rounds = self._readings, [each for _, each in self._screen.rounds(self._round.start)]
-        whole = [each for each in (*rounds, self._round) if readings.quiet.isdisjoint(each)]
-        first = self._round.start - len(self._round)
-        if readings.quiet:
-            first = min(first, whole[-2].start if whole[1:] else 0)
-        blocks = slice(max(first, 0), self._round.stop)
-        has_value = self._has_value[:, blocks]
+        """In the last two rounds. One that is suspended, or cannot be applied, must not put others out."""
+        blocks = slice(max(self._round.start - len(self._round), 0), self._round.stop)
+        readings, has_value = self._readings, self._has_value[:, blocks]
         names = {readings.names[arm] for arm in set(readings.arms[:, blocks][has_value].tolist())}
         return [name for name in self._last.running if name in names]
 

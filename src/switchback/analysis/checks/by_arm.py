@@ -113,7 +113,7 @@ def follows_flips(schedule: Schedule, events: Floats, arm: Arm) -> bool:
     flips = np.diff(1 * (schedule.arms == arm), prepend=int(arm == Arm.CONTROL)) > 0
     if np.count_nonzero((events * flips).any(axis=0)) < ONE_SIDED_LEAD:
         return False
-    return shifts_as_good(np.sqrt(events), flips[None], schedule.free) <= SHIFT_ERROR
+    return shifts_as_good(np.sqrt(events), flips[None]) <= SHIFT_ERROR
 
 
 def _signs(schedule: Schedule, arm: Arm) -> Floats:

@@ -72,9 +72,7 @@ def _decline(measure: Measure, stay: Integers, unexplained: Flags) -> str:
     """Empty unless the run ends in the longest stay on treatment, far below its usual measurements."""
     table, block_us = measure.table, measure.table.block_us or ASSUMED_BLOCK_US
     # A cluster that has stopped is judged by when it fell silent.
-    rows = (table.schedule.arms != NO_ARM)[:, table.schedule.free].all(axis=1) & measure.counts[
-        :, -LEAST_WINDOW:
-    ].any(axis=1)
+    rows = (table.schedule.arms != NO_ARM).all(axis=1) & measure.counts[:, -LEAST_WINDOW:].any(axis=1)
     if not (rows := rows & unexplained).any():
         return ""
     stay, counts = stay[rows].min(axis=0), measure.counts[rows].sum(axis=0)

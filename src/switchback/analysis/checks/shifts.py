@@ -12,13 +12,11 @@ from switchback.analysis.inputs.table import Flags, Floats, ratio
 SHIFT_ERROR = 0.01
 
 
-def shifts_as_good(values: Floats, patterns: Flags, free: Flags) -> float:
+def shifts_as_good(values: Floats, patterns: Flags) -> float:
     """The share of shifts in which some pattern fits the values as well as the best one does in place.
 
-    `values` are by cluster and block, and `patterns` by pattern, cluster and block. Only the `free`
-    blocks shift, since a quiet one has neither events nor treatment.
+    `values` are by cluster and block, and `patterns` by pattern, cluster and block.
     """
-    values, patterns = values[..., free], patterns[..., free]
     centred = patterns - patterns.mean(axis=2, keepdims=True)
     fits = irfft(np.einsum("cf,pcf->pf", rfft(values), rfft(centred).conj()), values.shape[1])
     best = ratio(fits, np.sqrt((centred**2).sum(axis=(1, 2)))[:, None]).max(axis=0)

@@ -112,9 +112,7 @@ def _silence(measure: Measure, row: int, outages: Outages, stay: Integers, unexp
     return _Silence(stay, failed, idle, known & ~lost & ~lulls, like, _lengths(failed, busy))
 
 
-def _not_accidents(
-    silences: dict[int, _Silence], found: dict[int, int], traffic: Floats, free: Flags
-) -> dict[int, int]:
+def _not_accidents(silences: dict[int, _Silence], found: dict[int, int], traffic: Floats) -> dict[int, int]:
     """`found` has, by cluster, the time on treatment that it did not come through.
 
     Silences that line up with the schedule, or come in every stay, are never accidents. Otherwise a lull is
@@ -123,7 +121,7 @@ def _not_accidents(
     """
     # Among clusters that often idle, those that were found are the ones that line up best by chance.
     tested = [row for row, each in silences.items() if row in found or each.like_control.any()]
-    if not found or _line_up([silences[row] for row in tested], traffic[tested], free):
+    if not found or _line_up([silences[row] for row in tested], traffic[tested]):
         return found
     treated, untreated = (
         sum(
@@ -136,7 +134,7 @@ def _not_accidents(
     return {row: time for row in found if (time := silences[row].time(silences[row].like_control | shared))}
 
 
-def _line_up(silences: list[_Silence], traffic: Floats, free: Flags) -> bool:
+def _line_up(silences: list[_Silence], traffic: Floats) -> bool:
     """With the rest of every stay from some time on."""
     stays, kinds = np.unique([each.stay for each in silences], axis=0, return_inverse=True)
     values = np.zeros(stays.shape)
@@ -144,7 +142,7 @@ def _line_up(silences: list[_Silence], traffic: Floats, free: Flags) -> bool:
         values, kinds.ravel(), traffic[:, None] * [each.failed * np.sqrt(each.lengths) for each in silences]
     )
     times = np.unique(np.linspace(SHORT_STAY, stays.max() - 1, TIMES).round())[:, None, None]
-    return shifts_as_good(values, stays > times, free) <= SHIFT_ERROR
+    return shifts_as_good(values, stays > times) <= SHIFT_ERROR
 
 
 def _in_clusters(measure: Measure, outages: Outages, stay: Integers, unexplained: Flags) -> tuple[str, str]:
@@ -167,7 +165,7 @@ def _in_clusters(measure: Measure, outages: Outages, stay: Integers, unexplained
 
     every = {row: time for row, each in silences.items() if (time := each.time())}
     return (
-        told(_not_accidents(silences, every, traffic, table.schedule.free), "A launch would get that far."),
+        told(_not_accidents(silences, every, traffic), "A launch would get that far."),
         told(every, "Control had such silences too, so that may be less traffic or a hang."),
     )
 

@@ -26,7 +26,7 @@ def stays(table: Table) -> Integers:
     """
     arms, clock = table.schedule.arms, np.arange(2 * table.pairs)
     if table.confirmed is None:  # In a file, a cluster that never reports again has no more arms.
-        arms = np.where(arms == NO_ARM, (arms != Arm.CONTROL).all(axis=0) & table.schedule.free, arms)
+        arms = np.where(arms == NO_ARM, (arms != Arm.CONTROL).all(axis=0), arms)
     stay = clock - np.maximum.accumulate(np.where(arms == Arm.TREATMENT, -1, clock), axis=1)
     return np.asarray(stay if table.kept is None else stay * table.kept)
 

@@ -169,9 +169,7 @@ class Answer:
 
     @property
     def _length(self) -> float | None:
-        return (
-            int(self.biases.table.schedule.free.sum()) / self.biases.launch.horizon if self.settled else None
-        )
+        return 2 * self.biases.table.pairs / self.biases.launch.horizon if self.settled else None
 
     @cached_property
     def allowed(self) -> list[Estimate]:
@@ -184,9 +182,7 @@ class Answer:
         if not biases.table.settles_in_washout:
             return []
         # To choose a coin that never flips the fleet, and declare no memory, is to vouch for what it shares.
-        schedule = biases.table.schedule
-        is_measured = schedule.together[schedule.free[0::2]].sum() >= MIN_PAIRS
-        shared = launch.shared if is_measured else biases.shared
+        shared = launch.shared if biases.table.schedule.together.sum() >= MIN_PAIRS else biases.shared
         if shared is None:
             return []
         effect = self._plus(self.short, [shared, minutes])

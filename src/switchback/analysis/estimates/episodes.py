@@ -1,8 +1,8 @@
 """An episode of harm late in a hold, which no shape fits.
 
 A restart can cut late harm short, or put it off. What a shape leaves over passes for slow noise, and beside
-that much noise no episode is clear, however plain it is to the eye. So here the noise is measured without the
-late part of the holds. An episode may also be an incident. It proves no harm, but the answer allows for it.
+that much noise no spell is clear, however plain it is to the eye. So here the noise is measured without the
+late part of the holds. A spell may also be an incident. It proves no harm, but the answer allows for it.
 """
 
 from collections.abc import Sequence
@@ -12,7 +12,7 @@ import numpy as np
 
 from switchback.analysis.estimates.intervals import Estimate
 from switchback.analysis.estimates.spectrum import SeriesFit
-from switchback.analysis.inputs.table import Flags, Floats
+from switchback.analysis.inputs.table import Floats
 
 STEPS = 12
 """The most into which the time beyond the horizon is cut. An episode is a few steps in a row."""
@@ -30,25 +30,21 @@ def effect_in_an_episode(
     steps: Sequence[Floats],
     worse: int,
     share: float,
-    free: Flags | None = None,
 ) -> Estimate | None:
     """In the worst episode that is clear, if any is. All are by block, and the first of `terms` is the arm.
 
     Each of `steps` is the share of the fleet that is in that step of its stay. `worse` is the sign of harm.
-    `share` is the part of the error that this look may spend. Only the `free` blocks were measured.
+    `share` is the part of the error that this look may spend.
     """
     if not steps:
         return None
-    measured = True if free is None else free
-    calm = (np.sum(steps, axis=0) < 0.5) & measured
+    calm = np.sum(steps, axis=0) < 0.5
     known = np.stack([np.ones(len(values)), *terms, *nuisances], axis=1)
     if calm.sum() <= 2 * known.shape[1]:
         return None
     left = worse * (values - known @ np.linalg.lstsq(known[calm], values[calm])[0])
     in_a_row = (np.sum(steps[at : at + n], axis=0) for n in LENGTHS for at in range(len(steps) - n + 1))
-    episodes = [
-        (episode, size) for episode in in_a_row if (size := _sustained(left[(episode > 0.5) & measured]))
-    ]
+    episodes = [(episode, size) for episode in in_a_row if (size := _sustained(left[episode > 0.5]))]
     if not episodes:
         return None
     model, effects = range(len(terms)), []

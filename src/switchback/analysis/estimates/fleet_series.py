@@ -19,19 +19,8 @@ WHOLE_FLEET = 0.9
 
 
 class FleetSeries:
-    def __init__(
-        self,
-        treated: Floats,
-        short: Flags,
-        counts: Floats,
-        sides: Arms | None = None,
-        free: Flags | None = None,
-    ) -> None:
-        """All are by cluster and block. `sides` are 1 for one half, and -1 for the other.
-
-        `free` is by block, and given if some are quiet.
-        """
-        self.free = free
+    def __init__(self, treated: Floats, short: Flags, counts: Floats, sides: Arms | None = None) -> None:
+        """All are by cluster and block. `sides` are 1 for one half, and -1 for the other."""
         self.counts, self.requests, self.sides = counts, counts.sum(axis=0), sides
         shares = ratio(counts, self.requests)
         self._weights = shares if sides is None else shares * sides
@@ -52,18 +41,6 @@ class FleetSeries:
     @cached_property
     def treated(self) -> Floats:
         return self.of(self._treated)
-
-    @cached_property
-    def served(self) -> Floats:
-        """`treated`, but on control in quiet times, in which an effect fades."""
-        return self.treated if self.free is None else self.treated * self.free
-
-    def across_quiet(self, series: Floats) -> Floats:
-        """Of a series that was not made from requests, and may end sooner."""
-        if self.free is None:
-            return series
-        whole = self.bridged(np.pad(series, (0, len(self.free) - len(series)), "edge"))
-        return whole[: len(series)]
 
     @cached_property
     def short(self) -> Floats:

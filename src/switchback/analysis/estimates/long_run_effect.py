@@ -161,9 +161,7 @@ class LongRunEffect:
         applied = self._treated * ran_its_arm(measure.confirmed, measure.excluded)
         applied = applied if table.suspended is None else applied * ~table.suspended
         counts = measure.counts * self._seen * (measure.ratio.has_data if measure.ratio else 1)
-        schedule = self._schedule
-        free = None if schedule.free.all() else schedule.free
-        return FleetSeries(applied, schedule.short.repeat(2, axis=1), counts, schedule.sides, free)
+        return FleetSeries(applied, self._schedule.short.repeat(2, axis=1), counts, self._schedule.sides)
 
     @cached_property
     def _settling(self) -> Settling:

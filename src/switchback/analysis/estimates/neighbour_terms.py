@@ -52,7 +52,6 @@ def acting_and_rival(
     signal: Sequence[int],
     nuisances: Sequence[Floats],
     candidates: Sequence[Candidate],
-    calm: Flags | None = None,
 ) -> tuple[Allowance, Allowance]:
     """`own` are the terms of our own change, from its arm on. `signal` numbers those that are never noise."""
     if not candidates:
@@ -66,13 +65,13 @@ def acting_and_rival(
     def clear(model: Sequence[int], known: Sequence[int], error: float, only_one: bool) -> list[int]:
         """The clearest joins first. One that was left in the noise would hide itself, so none is."""
         found: list[int] = []
-        fit = SeriesFit(values, terms, nuisances, known, calm)
+        fit = SeriesFit(values, terms, nuisances, known)
         while True:
             among = places[owner[found[0]]] if only_one and found else owner
             if (best := fit.clearest([*model, *found], list(among))) is None:
                 return found
             more = sorted({*found, best, *places[owner[best]][:ALWAYS_FITTED]} - {*model})
-            fit = SeriesFit(values, terms, nuisances, [*known, *more], calm)
+            fit = SeriesFit(values, terms, nuisances, [*known, *more])
             slope = fit.sum_of_slopes([*model, *found, best], [best])
             if not slope or abs(slope.value) <= slope.half_width(error):
                 return found

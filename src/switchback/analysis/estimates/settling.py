@@ -4,8 +4,6 @@ An effect may reach its end in many ways, and the data seldom says which. So eac
 is zero once the effect has settled. Shapes that the data clearly shows join the model. Each of the others is
 then fitted beside it in turn, and every such fit is an answer. Harm that comes after the time to settle has
 shapes too, which only ever count against the treatment.
-
-Every series bridges the quiet times. A bridge has no noise of its own, so the noise is measured without them.
 """
 
 import math
@@ -22,10 +20,10 @@ from switchback.analysis.estimates.intervals import Estimate
 from switchback.analysis.estimates.jumps import jumpy_flips, release_size
 from switchback.analysis.estimates.mix import mix_terms
 from switchback.analysis.estimates.neighbour_terms import Allowance, Candidate, acting_and_rival, terms_of
-from switchback.analysis.estimates.shapes import BRIEF_STAY, early_shapes, lags_of, late_shapes
+from switchback.analysis.estimates.shapes import early_shapes, lags_of, late_shapes
 from switchback.analysis.estimates.spectrum import SeriesFit
 from switchback.analysis.estimates.spikes import Spikes, spike_heights
-from switchback.analysis.inputs.table import Flags, Floats, Integers, Neighbour
+from switchback.analysis.inputs.table import Floats, Integers, Neighbour
 
 MAX_SHAPES = 3
 MAX_JUMPS = 48
@@ -111,9 +109,7 @@ class Settling:
         """Among the neighbours. See `neighbour_terms`."""
         own = [*self._early, *self._late, *self._steps]
         signal = self._signal(range(len(self._early), len(self._early) + len(self._late)))
-        nuisances = self._nuisances(values, q)
-        theirs, free = self._candidates, self._fleet.free
-        return acting_and_rival(values, own, sorted(signal), nuisances, theirs, free)
+        return acting_and_rival(values, own, sorted(signal), self._nuisances(values, q), self._candidates)
 
     def settled(
         self,
@@ -138,18 +134,16 @@ class Settling:
         nuisances = [*self._nuisances(values, q), *(each[:blocks] for each in theirs or ())]
         # The vague wait is only ever one more answer. In the model, it would take the place of late harm.
         sharp = [each for at, each in enumerate(terms) if at != early[-1]]
-        free = None if fleet.free is None else fleet.free[:blocks]
-        heights = spike_heights(values, [*sharp, *nuisances], 2 * max(round(self._horizon / 3), 2) + 1, free)
-        spikes = Spikes.of(heights, terms[_ARM], fleet.requests[:blocks])
-        values = values - fleet.across_quiet(heights)
+        heights = spike_heights(values, [*sharp, *nuisances], 2 * max(round(self._horizon / 3), 2) + 1)
+        values, spikes = values - heights, Spikes.of(heights, terms[_ARM], fleet.requests[:blocks])
 
         signal = self._signal(lates)
-        fit = SeriesFit(values, terms, nuisances, sorted(signal), free)
+        fit = SeriesFit(values, terms, nuisances, sorted(signal))
         model = _with_clear_shapes(fit, [_ARM, *shapes], early[:-1])
         found = list(self._late_harm(fit, model, lates, worse))
         clear = [each for each, is_clear in found if is_clear][:1]
         if (kept := {_SHORT, _SLOWEST, *clear, *model}) != signal:
-            fit = SeriesFit(values, terms, nuisances, sorted(kept), free)
+            fit = SeriesFit(values, terms, nuisances, sorted(kept))
         on_time, model, summed = model, [*model, *clear], [_ARM, *clear * (not self._declared)]
         jumpy = jumpy_flips(values, terms[_ARM], fleet.short[:blocks], nuisances, self._day)
         flips = np.isin(np.arange(blocks), jumpy[:, None] + np.arange(-JUMP_BLOCKS, JUMP_BLOCKS)) & (
@@ -175,7 +169,7 @@ class Settling:
         with_neighbours = []
         if theirs is not None and whole:
             wider = self._with_faster_lags(model)
-            beside_all = SeriesFit(values, terms, [*nuisances, *self._like_ours(wider)], sorted(kept), free)
+            beside_all = SeriesFit(values, terms, [*nuisances, *self._like_ours(wider)], sorted(kept))
             effect = beside_all.sum_of_slopes(wider, summed, flips)
             with_neighbours = [effect and effect.plus(spikes.effect)]
         return Settled(
@@ -187,14 +181,10 @@ class Settling:
             fit.sum_of_slopes(on_time[:2], on_time[1:2]) if on_time[1:] else None,
             fit.sum_of_slopes(model, clear) if clear else None,
             tuple(filter(None, leaning)),
-            effect_in_an_episode(
-                values + heights, known, nuisances, self._steps, worse, self._late_share, free
-            )
+            effect_in_an_episode(values + heights, known, nuisances, self._steps, worse, self._late_share)
             if whole
             else None,
-            _beside_jumps(values, terms, nuisances, sorted(kept), model, summed, jumpy, free)
-            if whole
-            else None,
+            _beside_jumps(values, terms, nuisances, sorted(kept), model, summed, jumpy) if whole else None,
             tuple(with_neighbours),
         )
 
@@ -206,7 +196,7 @@ class Settling:
         last = fleet.by_stay(lambda stay: stay > fleet.longest_stay - max(self._horizon / 3, 1))
         terms = [*on_time, *self._steps[:-1], *(each - last for each in self._steps[-1:]), last]
         every = range(len(terms))
-        return SeriesFit(values, terms, nuisances, every, fleet.free).sum_of_slopes(every, [_ARM, every[-1]])
+        return SeriesFit(values, terms, nuisances, every).sum_of_slopes(every, [_ARM, every[-1]])
 
     def _signal(self, lates: range) -> set[int]:
         """A shape that was left in the residuals would pass for slow noise, and so hide itself."""
@@ -254,18 +244,16 @@ class Settling:
     def _early(self) -> list[Floats]:
         """The arm, the arm in short pairs, and then the shapes."""
         fleet = self._fleet
-        is_brief = fleet.free is not None and fleet.longest_stay < BRIEF_STAY * self._horizon
         return [
             fleet.treated,
             -fleet.arm_in_short_pairs,
-            *map(fleet.across_quiet, early_shapes(fleet.served, fleet.by_stay, self._horizon, is_brief)),
+            *early_shapes(fleet.treated, fleet.by_stay, self._horizon),
         ]
 
     @cached_property
     def _late(self) -> list[Floats]:
         fleet = self._fleet
-        shapes = late_shapes(fleet.served, fleet.by_stay, self._horizon, fleet.longest_stay, self._declared)
-        return list(map(fleet.across_quiet, shapes))
+        return late_shapes(fleet.treated, fleet.by_stay, self._horizon, fleet.longest_stay, self._declared)
 
     @cached_property
     def _may_convict(self) -> bool:
@@ -295,29 +283,21 @@ class Settling:
         mix = [
             fleet.bridged(np.pad(each, (0, len(fleet.requests) - blocks), "edge"))[:blocks] for each in mix
         ]
-        return [
-            fleet.short[:blocks],
-            *load,
-            *waves,
-            *(fleet.across_quiet(arm * each) for each in centred),
-            *mix,
-        ]
+        return [fleet.short[:blocks], *load, *waves, *(arm * each for each in centred), *mix]
 
     @cached_property
     def _load(self) -> list[Floats]:
         """It explains weekends and other slow noise. If treatment moves it, it explains the effect too."""
         load = self._fleet.bridged(self._requests)
         load = load / load.mean()
-        fit = SeriesFit(
-            load, [self._early[_ARM], self._early[_SLOWEST]], self._waves(load), (0, 1), self._fleet.free
-        )
+        fit = SeriesFit(load, [self._early[_ARM], self._early[_SLOWEST]], self._waves(load), (0, 1))
         shift = fit.sum_of_slopes((0, 1), (0,))
         return [] if shift and abs(shift.value) > max(shift.half_width(LOAD_ERROR), LOAD_SHIFT) else [load]
 
     def _waves(self, series: Floats) -> list[Floats]:
         share = self._fleet.treated[: len(series)]
         left = series if self._day else series - np.polyval(np.polyfit(share, series, 1), share)
-        return list(map(self._fleet.across_quiet, daily_waves(left, self._day, MIN_DAYS)))
+        return daily_waves(left, self._day, MIN_DAYS)
 
 
 def _beside_jumps(
@@ -328,14 +308,13 @@ def _beside_jumps(
     model: list[int],
     summed: list[int],
     flips: Integers,
-    calm: Flags | None,
 ) -> Estimate | None:
     """With a free jump at each of the `flips`. None if there is none, or no shape that they could explain."""
     if not (model[1:] and len(flips)):
         return None
     jumps = [1.0 * (np.arange(len(values)) >= flip) for flip in flips[:MAX_JUMPS]]
     fit, free = (
-        SeriesFit(values, [*terms, *jumps], nuisances, signal, calm),
+        SeriesFit(values, [*terms, *jumps], nuisances, signal),
         range(len(terms), len(terms) + len(jumps)),
     )
     # Shapes that jumps can stand in for altogether leave only the short blocks' answer.

@@ -13,8 +13,6 @@ WINDOWS = (1, 1 / 2)
 WAITS = (2 / 3, 4 / 9, 2 / 9)
 VAGUE_WAIT = (0.4, 1)
 """It ends at any time between these. A fit trusts the edge of a sharp wait, so it falls short of others."""
-LATE_WAIT, BRIEF_STAY = (0.85, 1), 1.5
-"""It stands in for that where quiet times end every stay so soon. The wait's end is then all that tells."""
 COLD_STARTS = (1 / 5, 1 / 15)
 """The times of the shapes, as shares of the time to settle."""
 SHORTEST_LAG = 0.3
@@ -31,7 +29,7 @@ def lags_of(horizon: float) -> list[float]:
     return [each * horizon for each in LAGS if each * horizon >= SHORTEST_LAG or each == LAGS[0]]
 
 
-def early_shapes(share: Floats, by_stay: ByStay, horizon: float, is_brief: bool = False) -> list[Floats]:
+def early_shapes(share: Floats, by_stay: ByStay, horizon: float) -> list[Floats]:
     """The slowest lag comes first, and the vague wait last.
 
     A slope of 1 on any moves the effect up by 1 as it settles.
@@ -51,7 +49,7 @@ def early_shapes(share: Floats, by_stay: ByStay, horizon: float, is_brief: bool 
         *(window(max(round(each * horizon), 2)) for each in WINDOWS),
         *(wait(each * horizon) for each in WAITS),
         *(cold_start(each * horizon) for each in COLD_STARTS if each * horizon >= SHORTEST_LAG),
-        -by_stay(lambda stay: np.interp(stay / horizon, LATE_WAIT if is_brief else VAGUE_WAIT, (1, 0))),
+        -by_stay(lambda stay: np.interp(stay / horizon, VAGUE_WAIT, (1, 0))),
     ]
 
 

@@ -14,7 +14,7 @@ from scipy.ndimage import median_filter
 
 from switchback.analysis.estimates.intervals import Estimate, norm
 from switchback.analysis.estimates.regression import orthonormal
-from switchback.analysis.inputs.table import Flags, Floats, ratio
+from switchback.analysis.inputs.table import Floats, ratio
 
 FAR = 6
 """In median deviations: four standard deviations of normal noise."""
@@ -55,12 +55,8 @@ class Spikes:
         return Estimate(side * least, excess, math.inf)
 
 
-def spike_heights(values: Floats, known: Sequence[Floats], window: int, among: Flags | None = None) -> Floats:
+def spike_heights(values: Floats, known: Sequence[Floats], window: int) -> Floats:
     """By block: what the `known` terms and the `window` around it leave unexplained, if that is far."""
-    if among is not None:
-        heights = np.zeros(len(values))
-        heights[among] = spike_heights(values[among], [each[among] for each in known], window)
-        return heights
     bases, heights = orthonormal(np.stack([np.ones(len(values)), *known])), np.zeros(len(values))
     for _ in range(REFITS):
         left = values - values[0] - bases @ (values - values[0] - heights) @ bases

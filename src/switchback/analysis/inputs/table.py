@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from switchback.analysis.report import MIN_PAIRS
 from switchback.schedule.assignment import DEFAULT_HOLD_US, Design, arms, on_fleet_toss
 from switchback.schedule.experiment import MINUTE_US, Metric
-from switchback.spans import Spans, union
 
 Floats = NDArray[np.floating[Any]]
 Flags = NDArray[np.bool_]
@@ -42,8 +41,6 @@ class Round:
     hold: int
     shorter_by: int = 0
     """Its second hold, than its first."""
-    gap: int = 0
-    """The blocks between its holds, of which some are quiet."""
 
     @property
     def holds(self) -> tuple[int, int]:
@@ -51,7 +48,7 @@ class Round:
 
     @property
     def blocks(self) -> slice:
-        return slice(self.start, self.start + sum(self.holds) + self.gap)
+        return slice(self.start, self.start + sum(self.holds))
 
 
 @dataclass(frozen=True)
@@ -67,8 +64,6 @@ class Schedule:
     """For a file: what makes its arms look as if no coin decided them, though a rare run of luck could."""
     sides: Arms | None = None
     """By cluster and block, if the fleet ran as two halves on opposite arms: 1 for one, -1 for the other."""
-    quiet: Spans = ()
-    """Blocks that no toss put on control, so they have NO_ARM and measure nothing. Some may be to come."""
 
     @classmethod
     def of(cls, design: Design, blocks: range | None = None) -> "Schedule":
@@ -76,8 +71,6 @@ class Schedule:
         blocks = range(design.blocks) if blocks is None else blocks
         rows = b"".join(arms(design, cluster, blocks.start, len(blocks)) for cluster in design.weights)
         grid = np.frombuffer(rows, np.int8).reshape(len(design.weights), len(blocks))
-        if quiet := counted_from(blocks.start, design.quiet):
-            grid = np.where(_outside(quiet, len(blocks)), grid, NO_ARM).astype(np.int8)
         matches = np.array([design.match_of[cluster] for cluster in design.weights])
         rounds = (each for each in design.rounds(blocks.start) if each.start >= blocks.start)
         sides = np.array([1 - 2 * (cluster in design.second_half) for cluster in design.weights], np.int8)
@@ -85,27 +78,9 @@ class Schedule:
             arms=grid,
             matches=matches[:, None] * ~np.array(on_fleet_toss(design, blocks.start, blocks.stop), bool),
             paired=design.coin != "independent",
-            rounds=tuple(
-                Round(
-                    each.start - blocks.start,
-                    each.hold,
-                    each.hold - each.second_hold,
-                    each.gap,
-                )
-                for each in rounds
-            ),
+            rounds=tuple(Round(at - blocks.start, hold, hold - second) for _, at, hold, second in rounds),
             sides=np.broadcast_to(sides[:, None], grid.shape) if design.second_half else None,
-            quiet=quiet,
         )
-
-    @cached_property
-    def free(self) -> Flags:
-        """By block: it is not quiet."""
-        return self.free_of(self.arms.shape[1])
-
-    def free_of(self, blocks: int) -> Flags:
-        """The same for so many, sealed or not."""
-        return _outside(self.quiet, blocks)
 
     @cached_property
     def short(self) -> Flags:
@@ -154,8 +129,7 @@ class Schedule:
         first = np.tile(np.arange(blocks) // 2 * 2 if self.paired else np.arange(blocks), (len(self.arms), 1))
         for each in self.rounds:
             held = ~self.short.repeat(2, axis=1)[:, each.blocks]
-            early, late = (np.arange(hold) * HOLD_PARTS // hold for hold in each.holds)
-            parts = np.concatenate([early, np.zeros(each.gap, np.int64), late])
+            parts = np.concatenate([np.arange(hold) * HOLD_PARTS // hold for hold in each.holds])
             parts = parts[: held.shape[1]] * (not self.matches[:, each.blocks].any())
             first[:, each.blocks] = np.where(held, max(each.start, 0) + parts, first[:, each.blocks])
         return np.asarray(self.matches * blocks + first, np.int64)
@@ -328,7 +302,7 @@ class Table:
     suspended_pairs: frozenset[int] = frozenset()
     """These are left out, as if they had been set aside. Pair g is the experiment's blocks 2g and 2g + 1."""
     kept: Flags | None = None
-    """By block: it is in none of those pairs, nor quiet or set aside. In others, no data is no silence."""
+    """By block: it is in none of those pairs, and was not set aside. In others, no data is no silence."""
     first_block: int = 0
     block_us: int | None = None
     washout_us: int | None = None
@@ -394,15 +368,6 @@ class Table:
         """Each one's name, and its treated share in just the run's blocks."""
         return [(each.name, each.treated[each.lead : each.lead + 2 * self.pairs]) for each in self.neighbours]
 
-    def without_quiet(self) -> "Table":
-        """For a table that was made from counts and sums alone."""
-        if not self.schedule.quiet:
-            return self
-        free = self.schedule.free
-        return replace(
-            self, series={name: each.only_in(free) for name, each in self.series.items()}, kept=free
-        )
-
     def first(self, pairs: int) -> "Table":
         """As it stood when this many pairs were sealed."""
         if pairs >= self.pairs:
@@ -443,18 +408,6 @@ class Table:
             kept=None if self.kept is None else self.kept[: 2 * pairs],
             planned_pairs=self.planned_pairs or self.pairs,
         )
-
-
-def _outside(spans: Spans, blocks: int) -> Flags:
-    flags = np.ones(blocks, bool)
-    for first, end in spans:
-        flags[first:end] = False
-    return flags
-
-
-def counted_from(first_block: int, spans: Spans) -> Spans:
-    """Without what comes before it."""
-    return union((max(first - first_block, 0), end - first_block) for first, end in spans)
 
 
 def harm_base(control: float, ceiling: float | None) -> float:

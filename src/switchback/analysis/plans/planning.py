@@ -16,13 +16,10 @@ from switchback.analysis.estimates.intervals import MIN_PAIRS
 from switchback.analysis.inputs.table import Floats, ratio
 from switchback.analysis.plans.rehearsal import TARGET_POWER, Past, Rehearsal
 from switchback.errors import InputError
-from switchback.schedule import quiet
 from switchback.schedule.assignment import DEFAULT_HOLD_US, NEWEST_LAYOUT, ROTATION, Coin, Design
 from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.experiment import DEFAULT_COIN
-from switchback.schedule.holds import after_free
 from switchback.schedule.rules import MAX_BLOCKS, MAX_DURATION_US
-from switchback.spans import length
 
 TRIAL_SHARE = 0.001
 """Of a cluster's requests. It has not begun before so many, which may be a smoke test's."""
@@ -31,7 +28,6 @@ BEGUN_SHARE = 0.9
 FIRST_GUESS_PAIRS = 48
 FIRST_GUESS_HORIZONS = 14
 """Without `settles_within`, the search starts from a run this many times as long as the time to settle."""
-QUIET_REACH = 20
 CLOSE_ENOUGH = 1.1
 """The search ends when a run that has the power is only this much longer than one that has not."""
 BYTES_PER_MEASUREMENT = 7.3
@@ -57,9 +53,6 @@ class Question:
     """How much of each row of the history its noise is from, if not all of it."""
     resolution: float = 0.0
     """So much of an effect is hidden, however long the run."""
-    quiet: tuple[str, ...] = ()
-    start_us: int = 0
-    """It places the quiet times."""
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -71,8 +64,6 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     hold_us: int
     """0 for no long holds."""
     settles_within_us: int | None
-    quiet_us: int = 0
-    """So much of the duration is quiet."""
     short_run_only: bool
     """This schedule cannot show what a launch would do. `power` is then for the short-run effect."""
     effect: float | None
@@ -149,7 +140,6 @@ class _Planner:
         if not MIN_PAIRS <= pairs <= self.most:
             low, high = (format_duration(2 * each * question.block_us) for each in (MIN_PAIRS, self.most))
             raise InputError(f"With these blocks, the duration must be from {low} to {high}.")
-        quiet.check_room(self._design(pairs))
         return self.plan_of(pairs)
 
     def has_power(self, pairs: int) -> bool:
@@ -166,18 +156,12 @@ class _Planner:
         if not (compressed or self._design(pairs).settles_in_washout):
             horizon_us = question.settles_within_us or DEFAULT_HOLD_US
             pairs = max(pairs, FIRST_GUESS_HORIZONS * horizon_us // (2 * question.block_us))
-        return self._with_quiet(max(pairs, self._fewest))
-
-    def _with_quiet(self, pairs: int) -> int:
-        """The shortest run that leaves so many, or else one of QUIET_REACH times as many."""
-        ahead = min(QUIET_REACH * pairs, self.most)
-        return min(after_free(self._design(ahead).quiet, 0, 2 * pairs - 1) // 2 + 1, ahead)
+        return min(max(pairs, self._fewest), self.most)
 
     def _search(self) -> int:
         """Each step goes where the error would be right if it fell as the root of the duration."""
         effect, pairs = abs(self._question.effect or 0), self._first_guess
-        quiet.check_room(self._design(pairs))
-        too_few, enough = self._with_quiet(self._fewest) - 1, math.inf
+        too_few, enough = self._fewest - 1, math.inf
         while True:
             detectable = self._rehearsed(pairs).detectable
             too_few, enough = (too_few, pairs) if self.has_power(pairs) else (pairs, enough)
@@ -209,7 +193,6 @@ class _Planner:
             duration_us=duration_us,
             hold_us=self._design(pairs).hold_blocks * question.block_us,
             settles_within_us=question.settles_within_us,
-            quiet_us=length(self._design(pairs).quiet) * question.block_us,
             short_run_only=found.short_run_only,
             effect=question.effect,
             power=None if question.effect is None else found.power(question.effect),
@@ -234,8 +217,5 @@ class _Planner:
             hold_us=question.hold_us,
             washout_us=question.washout_us,
             settles_within_us=question.settles_within_us,
-            quiet=quiet.blocks_of(
-                question.quiet, question.start_us, question.block_us, question.washout_us, 2 * pairs
-            ),
             layout=NEWEST_LAYOUT,
         )

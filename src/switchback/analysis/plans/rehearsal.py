@@ -22,8 +22,6 @@ from switchback.errors import InputError
 from switchback.schedule.assignment import Design
 from switchback.schedule.durations import UNITS_US, format_duration
 from switchback.schedule.experiment import Metric
-from switchback.schedule.holds import after_free
-from switchback.spans import common, length
 
 TARGET_POWER = 0.8
 MISHAPS, LONE_MISHAPS = 0.03, 0.06
@@ -118,8 +116,7 @@ class Past:
     def rehearse(self, planned: Design) -> Rehearsal:
         self._check_covers_holds(planned)
         design = self._coarser(planned)
-        longest = max(LONGEST_BLOCKS, LONGEST_HOLDS * design.hold_blocks)
-        blocks = min(design.blocks, after_free(design.quiet, 0, longest))
+        blocks = min(design.blocks, max(LONGEST_BLOCKS, LONGEST_HOLDS * design.hold_blocks))
         fleet = merged = _Fleet(replace(design, blocks=blocks), self._counts, self._sums)
         if design.coin == "fleet" or (design.coin == "staged" and blocks >= 2 * RAMP_FORGOTTEN_PAIRS):
             merged = _Fleet(replace(fleet.design, weights={"0": 1.0}), *_as_one(fleet.counts, fleet.sums))
@@ -138,7 +135,7 @@ class Past:
         short_run_only = confirmed < RUNS / 2
         by_holds = not (short_run_only or design.settles_in_washout)
         scales = self._misjudgements(planned.hold_blocks if by_holds else 0) * math.sqrt(
-            (blocks - length(common(design.quiet, ((0, blocks),)))) / (planned.blocks - length(planned.quiet))
+            blocks / planned.blocks
         )
         return Rehearsal(np.outer(ends, scales).ravel(), short_run_only, self._no_mishap())
 
@@ -154,7 +151,7 @@ class Past:
             block_us=design.block_us,
             washout_us=design.washout_us,
             settles_within_us=design.settles_within_us,
-        ).without_quiet()
+        )
 
     def _least_beside_gaps(self, fleet: _Fleet, seed: int) -> float:
         """The smallest estimate that empty blocks leave standing, which no run without an effect shows.
@@ -181,7 +178,7 @@ class Past:
     def _coarser(self, planned: Design) -> Design:
         """With fewer, longer blocks, if a hold outlasts all of history, which then has no more to show."""
         times = planned.hold_blocks // max(2 * self.pairs, LONGEST_BLOCKS // 4)
-        if times < 2 or planned.quiet:
+        if times < 2:
             return planned
         return replace(
             planned,
@@ -206,14 +203,14 @@ class Past:
 
     def _draw(self, pairs: int, random: np.random.Generator) -> Integers:
         """The blocks of history that make one run. With enough days, each follows on at the same hour."""
-        stretch, step = max(self.pairs // STRETCHES, 1), 1.0
+        length, step = max(self.pairs // STRETCHES, 1), 1.0
         if self.pairs >= STRETCHES * self._day_pairs >= STRETCHES:
             step = self._day_pairs
-            stretch = round(stretch // step * step)
-        count, first = -(-pairs // stretch), random.integers(self.pairs)
+            length = round(length // step * step)
+        count, first = -(-pairs // length), random.integers(self.pairs)
         starts = first + np.rint(step * random.integers(max(int(self.pairs // step), 1), size=count))
         whole = round(self.pairs // step * step)
-        taken = (starts.astype(np.int64)[:, None] + np.arange(stretch)).ravel()[:pairs] % whole
+        taken = (starts.astype(np.int64)[:, None] + np.arange(length)).ravel()[:pairs] % whole
         return np.asarray((2 * taken[:, None] + np.arange(2)).ravel())
 
 

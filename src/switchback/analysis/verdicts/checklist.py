@@ -53,7 +53,6 @@ OF_THE_RUN = (
     "unhealed",
     "shared",
     "untested",
-    "quiet",
     "rare_harm",
 )
 OF_THE_METRIC = (

@@ -9,7 +9,7 @@ from switchback.analysis.checks.data_loss import BOUND_CHECKS, FLEET_CHECKS, Dat
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Look
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import ABANDONED, Table
-from switchback.analysis.report import ALL_LEFT_OUT, ALL_QUIET, SHIPPABLE, MetricResult, Results
+from switchback.analysis.report import ALL_LEFT_OUT, SHIPPABLE, MetricResult, Results
 from switchback.analysis.verdicts.checklist import OF_STATUS, PASSED, Case, could_not_see, decide
 from switchback.analysis.verdicts.forecast import needed_pairs, remedy_for, waiting_steps
 from switchback.analysis.verdicts.guardrails import as_guardrail, conclude
@@ -159,8 +159,7 @@ def _metric(
             elif name == ABANDONED and measure.invalid.any():
                 step = "Make the middleware the outermost layer of the ASGI app, so that it sees a hang-up."
             blank = replace(blank, next_steps=(step,))
-        why = ALL_LEFT_OUT if measure.table.schedule.free.any() else ALL_QUIET
-        reasons = (few, why) if _all_left_out(measure.table) else (few,)
+        reasons = (few, ALL_LEFT_OUT) if _all_left_out(measure.table) else (few,)
         mean = concluded(replace(blank, checks=trust.checks, reasons=reasons), trust.checks)
     rows: dict[float | None, MetricResult] = {}
     if first is not None:

@@ -108,8 +108,7 @@ def _changed_margins(old: Metric, new: Metric) -> list[list[tuple[float | None, 
 def _cuts_off(before: Experiment, after: Experiment) -> bool:
     """Whether the blocks after this edit no longer measure all that those before it did, or measure more."""
     made = [{name: _made_of(metric) for name, metric in each.metrics.items()} for each in (before, after)]
-    has_other_reach = before.weights.keys() != after.weights.keys() or before.quiet != after.quiet
-    return has_other_reach or not made[0].items() <= made[1].items()
+    return before.weights.keys() != after.weights.keys() or not made[0].items() <= made[1].items()
 
 
 def _made_of(metric: Metric) -> tuple[object, ...]:
@@ -126,8 +125,6 @@ def _turned(case: Case, worst: Verdict, reason: str, notes: tuple[str, ...] = ()
 
 def _changes(before: Experiment, after: Experiment) -> Iterator[str]:
     yield from _changes_of_rule(before, after)
-    if before.quiet != after.quiet:
-        yield "changed `quiet`"
     old, new = before.weights.keys(), after.weights.keys()
     for verb, names in (("removed", sorted(old - new)), ("added", sorted(new - old))):
         if len(names) > _NAMED:

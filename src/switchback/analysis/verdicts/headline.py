@@ -2,7 +2,6 @@
 
 from switchback.analysis.report import (
     ALL_LEFT_OUT,
-    ALL_QUIET,
     DO_NOT_SHIP,
     FIX_RECORDING,
     HALT,
@@ -58,7 +57,7 @@ def headline_of(results: Results, cause: str, remedy: str) -> str:
             return f"Do not ship on these numbers. The verdict is withheld because {cause}."
         case "undecided":
             action = KEEP_RUNNING if results.running else "Do not ship on this evidence."
-            if results.pairs and not primary.count and not {ALL_LEFT_OUT, ALL_QUIET} & {*primary.reasons}:
+            if results.pairs and not primary.count and ALL_LEFT_OUT not in primary.reasons:
                 action = FIX_RECORDING
             return f"{action} The verdict is undecided: {_open_question(results, cause)}. {remedy}".strip()
     worse = " and ".join(change_of(row) for row in results.metrics[1:] if row.verdict == "worse")

@@ -14,12 +14,10 @@ from switchback.analysis.checks.blind_spots import has_sources, uncounted_hangs
 from switchback.analysis.checks.by_arm import gap_by_arm
 from switchback.analysis.checks.rare_harm import too_rare_to_show
 from switchback.analysis.checks.traffic import TRAFFIC_ERROR
-from switchback.analysis.estimates.long_run_effect import LongRunEffect
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Flags, Table, ratio
 from switchback.analysis.report import MetricResult
 from switchback.analysis.verdicts.checklist import Finding, could_not_see
-from switchback.schedule.durations import format_duration
 from switchback.wire.stamp import Arm
 
 _DEATHS_Z = 1.645
@@ -52,7 +50,6 @@ def check_unseen(measure: Measure, primary: MetricResult, of_file: bool) -> dict
             *(f"lasting damage, since {harm} and that never healed" for harm in table.unhealed)
         ),
         "untested": could_not_see(*_untested(primary)),
-        "quiet": could_not_see(*_quiet(measure)),
         "rare_harm": could_not_see(too_rare_to_show(table)),
     }
 
@@ -65,17 +62,6 @@ def _crashes(table: Table, of_file: bool) -> str:
     if table.unwatched is not None and table.unwatched[table.schedule.arms == Arm.TREATMENT].any():
         return "crashes in the blocks where some apps would not have reported a death"
     return ""
-
-
-def _quiet(measure: Measure) -> Iterator[str]:
-    table = measure.table
-    if table.schedule.free.all():
-        return
-    yield "another effect in its quiet times, when treatment never ran"
-    if table.settles_within_us is None and measure.enough:
-        launch = LongRunEffect(measure)
-        stay = format_duration(launch.fleet.longest_stay * launch.block_us)
-        yield f"harm, such as a leak, that takes over {stay} on treatment without a break"
 
 
 def _hangs(measure: Measure) -> str:

@@ -25,7 +25,7 @@ from switchback.ledger.seal import LATEST_FORMAT
 from switchback.metadata import audit_trail
 from switchback.metadata.checksums import DAMAGED
 from switchback.metadata.store import MAX_OPERATIONS, Expected, MetaStore, Outcome
-from switchback.schedule import changes, quiet, rules
+from switchback.schedule import changes, rules
 from switchback.schedule.changes import MAX_RECORD_BYTES, Change, SetAsideChange
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.grant_size import fitted, fitted_rounding
@@ -638,7 +638,7 @@ class Catalog:
         stored = self.records[experiment.name].experiment if experiment.name in self.records else None
         is_upgraded = not await self._of_earlier_releases()
         experiment = with_implied(experiment, stored) if is_upgraded else without_implied(experiment)
-        return _laid_out(quiet.resolved(experiment, stored), stored, is_upgraded)
+        return _laid_out(experiment, stored, is_upgraded)
 
     async def _of_earlier_releases(self, format: int = LATEST_FORMAT) -> Sequence[str]:
         entries = (await self._meta.transact(read=[SERVERS])).entries.values()

@@ -40,7 +40,7 @@ def formats_needed(experiment: Experiment) -> dict[str, int]:
     needed |= {f"metrics.{name}.margin": 7 for name, each in metrics if each.quantile_margins}
     needed |= {f"metrics.{name}.worth": 7 for name, each in metrics if each.worth}
     needed |= {f"metrics.{name}.role": 7 for name in experiment.reported}
-    fields = "description", "owner", "link", "quiet"
+    fields = "description", "owner", "link"
     needed |= {field: 7 for field in fields if getattr(experiment, field)}
     new = {"arms": experiment.candidates, "may_evict": experiment.may_evict, "metrics": experiment.unguarded}
     return needed | {field: 7 for field, is_used in new.items() if is_used}

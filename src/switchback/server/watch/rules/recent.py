@@ -132,13 +132,12 @@ class RecentBlocks:
         return holds
 
     def _with_all_requests(self, first: int) -> tuple[NDArray[np.int8], Floats]:
-        """A request that does not record the primary is still traffic. No coin gave a quiet block its arm."""
+        """A request that does not record the primary is still traffic."""
         arms, values = self._stacked(first)
         measurements = np.transpose([self._measurements[first + block] for block in range(arms.shape[1])])
         for column, signal in enumerate(self._signals):
             if REQUESTS in signal.counted:
                 values[:, :, column, 0] = np.maximum(values[:, :, column, 0], measurements)
-        values[:, [self.version.experiment.is_quiet(first + at) for at in range(arms.shape[1])]] = 0
         return arms, values
 
     def _stacked(self, first: int) -> tuple[NDArray[np.int8], Floats]:
