@@ -3,9 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from switchback.analysis.report import ControlError, Interval, MetricResult, Results, Worth
+from switchback.analysis.report import ControlError, Interval, MetricResult, Results
 from switchback.cli.results import show
-from switchback.server.halting.events import values_of
 from switchback.wording import verdicts
 
 PRIMARY = MetricResult(metric="calls", statistic="mean", better="lower", primary=True, control=3.0)
@@ -19,8 +18,8 @@ def guardrail(guard, control, margin, wide, launch, **more):
 
 @pytest.fixture
 def printed(capsys):
-    def print_rows(*guardrails, reported=()):
-        show(Results(primary="calls", metrics=(PRIMARY, *guardrails), reported=reported), False, False)
+    def print_rows(*guardrails):
+        show(Results(primary="calls", metrics=(PRIMARY, *guardrails)), False, False)
         return " ".join(capsys.readouterr().out.split())
 
     return print_rows
@@ -51,19 +50,3 @@ def test_a_rate_stays_between_none_and_all(printed):
 def test_a_guardrail_that_is_not_cleared_says_why(printed, least, most, label):
     row = guardrail("unproven", 100, 3, Interval(0.7, least, 13), Interval(0.7, least, most))
     assert f" {label} (guardrail)" in printed(row)
-
-
-def test_a_reported_metric_with_no_numbers_says_why_and_is_in_no_event(printed):
-    why = "Numbers need 6 usable pairs of blocks. There are 5."
-    blank = MetricResult(metric="db_cpu", statistic="mean", better="lower", reports=True, reasons=(why,))
-    assert f"db_cpu has no numbers. {why}" in printed(reported=(blank,))
-    results = Results(primary="calls", metrics=(PRIMARY,), reported=(blank,))
-    assert [each.metric for each in values_of(results)] == ["calls"]
-
-
-def test_no_change_is_not_called_a_saving():
-    worth = Worth(currency="EUR", rate=-2000).of(PRIMARY.interval)
-    assert verdicts.worth_sentence("calls", worth) == (
-        "The change in calls shows no saving and no cost: anything from a cost of 200 to a saving of 200 EUR "
-        "a month."
-    )

@@ -102,27 +102,10 @@ class Check(msgspec.Struct, frozen=True):
     """What it measured would turn a loss into none. No other doubt keeps a large loss from halting."""
 
 
-class Worth(msgspec.Struct, frozen=True, kw_only=True):
-    """What the effect saves in 30 days of this run's traffic, with its interval. A cost is negative."""
-
-    currency: str
-    rate: float
-    """The saving for an effect of 1."""
-    saving: float | None = None
-    low: float | None = None
-    high: float | None = None
-
-    def of(self, interval: Interval) -> "Worth":
-        saving, low, high = (each and each * self.rate for each in msgspec.structs.astuple(interval))
-        low, high = (high, low) if self.rate < 0 else (low, high)
-        return msgspec.structs.replace(self, saving=saving, low=low, high=high)
-
-
 class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     metric: str
     statistic: str
     """mean, ratio, or a quantile such as p99."""
-    quantile: float | None = None
     primary: bool = False
     better: Literal["lower", "higher"]
     unit: str = ""
@@ -167,9 +150,6 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     metric then has its verdict, though its interval may include zero."""
     clusters: tuple[ClusterResult, ...] = ()
     slices: tuple[SliceResult, ...] = ()
-    reports: bool = False
-    """It has `role = "report"`. Its verdict is `undecided`, unless its own checks make it `withheld`."""
-    worth: Worth | None = None
 
     @property
     def name(self) -> str:
@@ -181,14 +161,11 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
         return Interval(self.effect, self.low, self.high)
 
     def showing(self, interval: Interval) -> "MetricResult":
-        """With this as its interval. `relative` and `worth` follow."""
+        """With this as its interval. `relative` follows, if there is one."""
         ends, relative = msgspec.structs.astuple(interval), self.relative
         if self.control and self.control_error:
             relative = self.control_error.relative(self.control, interval, self.short_blocks)
-        worth = self.worth and self.worth.of(interval)
-        return msgspec.structs.replace(
-            self, effect=ends[0], low=ends[1], high=ends[2], relative=relative, worth=worth
-        )
+        return msgspec.structs.replace(self, effect=ends[0], low=ends[1], high=ends[2], relative=relative)
 
 
 class Conclusion(msgspec.Struct, frozen=True):
@@ -236,9 +213,6 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     """The top-level numbers are those of the primary metric. The verdict allows for the guardrails too."""
 
     experiment: str = ""
-    description: str = ""
-    owner: str = ""
-    link: str = ""
     primary: str
     effect: float | None = None
     low: float | None = None
@@ -276,8 +250,6 @@ class Results(msgspec.Struct, frozen=True, kw_only=True):
     None once it has, or with `settles_within`. Until then no verdict means that it may ship."""
     metrics: tuple[MetricResult, ...] = ()
     """The primary metric, then the guardrails."""
-    reported: tuple[MetricResult, ...] = ()
-    """The metrics that only report. No verdict rests on them."""
     seals: SealsUsed | None = None
     late: LateCounts = LateCounts()
     set_aside: BothAnswers | None = None

@@ -54,7 +54,6 @@ from switchback.analysis.verdicts.halting_verdict import check_stored_halt
 from switchback.analysis.verdicts.lost import Reading, lost_in_pairs, readings, weigh_losses
 from switchback.analysis.verdicts.mixed_units import check_units
 from switchback.analysis.verdicts.paused import check_pauses
-from switchback.analysis.verdicts.reported import reported_rows, with_worth
 from switchback.analysis.verdicts.set_aside import weigh_set_asides
 from switchback.analysis.verdicts.suspended import suspended_pairs, weigh_suspensions
 from switchback.analysis.verdicts.suspicion import (
@@ -90,8 +89,7 @@ def results(
     record = without_the_dropped(record)
     judge = partial(_judged, others, hidden, settles_within_us)
     case = weigh_set_asides(record, partial(weigh_losses, panel, record, judge))
-    about = {field: getattr(record.experiment, field) for field in ("description", "owner", "link")}
-    case = case.with_numbers(winner=record.experiment.winner, **about).checked(
+    case = case.with_numbers(winner=record.experiment.winner).checked(
         earlier_looks=check_earlier_looks(case, _before_edits(panel, record, others, settles_within_us)),
         settings=check_settings(case, record),
         pauses=check_pauses(case.numbers, record),
@@ -131,24 +129,7 @@ def _judged(
             f"{late.treatment:,} in treatment blocks and {late.control:,} in control. They are in no "
             "estimate, and the checks count them as lost."
         )
-    case = _with_reports(case, panel, record, table, aside)
     return case.with_numbers(experiment=record.name, seals=seals, notes=tuple(notes), late=late), table
-
-
-def _with_reports(
-    case: Case, panel: Panel, record: ExperimentRecord, table: Table, aside: Collection[int]
-) -> Case:
-    """A price comes from the latest file, since it changes no verdict."""
-    current = record.version_at(table.first_block + 2 * table.pairs - 1).experiment
-    alone = msgspec.structs.replace(current, metrics=current.reported, reported={})
-    series = (
-        as_made(_series(panel, record, alone, table, aside), table, panel, current) if alone.metrics else {}
-    )
-    metrics, reported = (
-        tuple(with_worth(row, (table.series | series)[row.metric], table, record.experiment) for row in rows)
-        for rows in (case.numbers.metrics, reported_rows(table, series))
-    )
-    return case.with_numbers(metrics=metrics, reported=reported)
 
 
 def _with_checks_of_seals(case: Case, panel: Panel, record: ExperimentRecord, table: Table) -> Case:
@@ -390,7 +371,7 @@ def _series(
     series, kept = {}, kept_blocks(blocks, {*aside, *table.suspended_pairs})
     for name, metric in experiment.metrics.items():
         if metric.ratio is None:
-            earlier = (version.experiment.all_metrics.get(name, metric) for version, _ in record.spans())
+            earlier = (version.experiment.metrics.get(name, metric) for version, _ in record.spans())
             coarsest = min([metric, *earlier], key=lambda each: each.kept_bits).precision_percent
             rounded = msgspec.structs.replace(metric, precision_percent=coarsest)
             sealed = panel.series(name, rounded, table.clusters, blocks)

@@ -142,7 +142,7 @@ def _check_metrics(experiment: Experiment, checks: Checks, found: Findings) -> N
             for cluster, check in checks.items()
         }
         readings = [reading for some in by_cluster.values() for reading in some if not reading.problem]
-        unit = experiment.all_metrics[metric].unit if metric in experiment.all_metrics else ""
+        unit = experiment.metrics[metric].unit if metric in experiment.metrics else ""
         found.metrics.append(Finding(metric, _reading(readings, unit, metric in rules)))
         if metric in rules:
             found.problems += _blind_series(metric, by_cluster)

@@ -135,15 +135,7 @@ def show(
     if standing:
         ways = states.ways_out(results.experiment, standing.phase, results.verdict)
         now += [f"{way.text} `{way.command}`" for way in ways]
-    about = [*filter(None, [verdicts.about(results)])]
-    paragraphs = {
-        "What": about,
-        "Cost": verdicts.worth_sentences(results),
-        "Now": now,
-        "Why": results.reasons,
-        "Next": results.next_steps,
-        "Note": results.notes,
-    }
+    paragraphs = {"Now": now, "Why": results.reasons, "Next": results.next_steps, "Note": results.notes}
     for label, lines in (paragraphs | {"Also": results.caveats if detail else ()}).items():
         for index, line in enumerate(lines):
             _paragraph("" if index else f"{label}:", line)
@@ -158,10 +150,7 @@ def show(
     if any(row.effect is not None for row in results.metrics):
         say()
         headers = ["metric", "statistic", "control", "effect", "interval", "relative", "margin", "verdict"]
-        print_table(headers, (_metric_row(results, row) for row in (*results.metrics, *results.reported)))
-        for row in results.reported:
-            if why := verdicts.why_blank(row):
-                say(clean(f"{row.name} has no numbers. {why}"))
+        print_table(headers, (_metric_row(results, row) for row in results.metrics))
     for row in results.metrics if detail else [] if breakdown else [primary]:
         _show_breakdown(row, verdicts.warning_on(results, row), detail)
     if breakdown:
@@ -195,7 +184,7 @@ def _relative(row: MetricResult | LabelEffect) -> str:
 
 
 def _metric_row(results: Results, row: MetricResult) -> list[str]:
-    role = "" if row.primary or row.reports else " (guardrail)"
+    role = "" if row.primary else " (guardrail)"
     own = verdicts.in_points(shown := verdicts.in_table(row))
     return [
         row.metric,

@@ -39,14 +39,6 @@ def _always_written(default: T) -> T:
     return msgspec.field(default_factory=lambda: copy.copy(default))
 
 
-class QuantileMargin(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """As in `Metric`. With neither size, the quantile has no margin."""
-
-    quantile: float
-    margin: float | None = None
-    margin_percent: float | None = None
-
-
 class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     better: Literal["lower", "higher"]
     quantiles: tuple[float, ...] = _always_written(())
@@ -74,17 +66,6 @@ class Metric(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     """Whether its counters begin at 0, or may bring a past. With none, a first value is only a baseline."""
     implied: bool = False
     """The file does not list it, and nodes need not record it. See `schedule.implied`."""
-    quantile_margins: tuple[QuantileMargin, ...] = ()
-    """A quantile that is not among these shares the mean's margin."""
-    worth: tuple[float, str] | None = None
-    """What one unit of it is worth, and the currency. For a ratio, one unit of its numerator."""
-
-    def of_quantile(self, quantile: float | None) -> "Metric":
-        """With the margin of that quantile, or with None that of the mean."""
-        for own in self.quantile_margins:
-            if own.quantile == quantile:
-                return msgspec.structs.replace(self, margin=own.margin, margin_percent=own.margin_percent)
-        return self
 
     @property
     def series_unit(self) -> str:
@@ -145,7 +126,6 @@ class Experiment(
     primary: str
     """As the file has it: a metric's name, or that and a quantile, such as `latency_ms.p99`."""
     metrics: dict[str, Metric]
-    """Those that are judged: the primary one, and the guardrails."""
     control: dict[str, Any] = _always_written({})
     treatment: dict[str, Any] = _always_written({})
     lease_us: int = _always_written(DEFAULT_LEASE_US)
@@ -175,11 +155,6 @@ class Experiment(
     """The implied guardrails that the file turns off."""
     may_evict: bool = False
     """The user's word that an arm may evict keys that control would keep."""
-    reported: dict[str, Metric] = {}
-    """The metrics with `role = "report"`. They are recorded and shown, and nothing judges them."""
-    description: str = ""
-    owner: str = ""
-    link: str = ""
 
     @property
     def is_screening(self) -> bool:
@@ -220,13 +195,9 @@ class Experiment(
         return None if self.primary in self.metrics else split_quantile(self.primary)[1]
 
     @property
-    def all_metrics(self) -> dict[str, Metric]:
-        return self.metrics | self.reported if self.reported else self.metrics
-
-    @property
     def recorded_metrics(self) -> tuple[str, ...]:
         """What nodes record and seals hold, sorted. A ratio's two parts stand in its place."""
-        parts = (metric.ratio or (name,) for name, metric in self.all_metrics.items())
+        parts = (metric.ratio or (name,) for name, metric in self.metrics.items())
         edges = (rule.edges or () for rule in self.series_rules)
         markers = [rule.unmatched for rule in self.series_rules if rule.unmatched]
         return tuple(sorted({name for names in (*parts, *edges, markers) for name in names}))
@@ -248,7 +219,7 @@ class Experiment(
         labels, tick_us = tuple(sorted(self.labels.items())), self.tick_us
         counts = tuple(
             SeriesRule(each.ratio[1], "", each.per, 1.0, None, counter=each.counter or "", spread_us=tick_us)
-            for each in self.all_metrics.values()
+            for each in self.metrics.values()
             if each.ratio and each.per
         )
         return counts + tuple(
@@ -260,12 +231,12 @@ class Experiment(
                 metric.edge_names(name),
                 () if metric.gauge else labels,
                 tick_us if metric.gauge else 0,
-                "" if (marker := metric.unmatched_name(name)) in self.all_metrics else marker,
+                "" if (marker := metric.unmatched_name(name)) in self.metrics else marker,
                 metric.counter or "",
                 metric.series_unit,
                 is_mean=metric.gauge == "mean",
             )
-            for name, metric in self.all_metrics.items()
+            for name, metric in self.metrics.items()
             if metric.series
         )
 
@@ -277,7 +248,7 @@ class Experiment(
     @cached_property
     def kept_bits(self) -> dict[str, int]:
         """For each recorded metric."""
-        declared = self.all_metrics
+        declared = self.metrics
         return {
             name: declared[name].kept_bits if name in declared else EXACT_BITS
             for name in self.recorded_metrics

@@ -21,7 +21,6 @@ from switchback.schedule.experiment import (
     MINUTE_US,
     Experiment,
     Metric,
-    QuantileMargin,
     parts_over_time,
     split_quantile,
 )
@@ -49,9 +48,6 @@ EXAMPLES = {
     "auto_halt": "auto_halt = false",
     "may_evict": "may_evict = true",
     "webhook": 'webhook = "https://alerts.example.com/switchback"',
-    "description": 'description = "Does LFU keep more fares?"',
-    "owner": 'owner = "Cache team"',
-    "link": 'link = "https://wiki.example.com/lfu"',
     "arms": '[arms], then control = { policy = "allkeys-lru" } and treatment = { policy = "allkeys-lfu" }',
     "metrics": '[metrics], then latency_ms = { better = "lower" }',
     "labels": '[labels], then route = ["search", "book"]',
@@ -61,9 +57,7 @@ REQUIRED = ("name", "clusters", "start", "duration", "seed", "primary", "metrics
 METRIC_EXAMPLES = {
     "better": 'better = "lower"',
     "quantiles": "quantiles = [0.5, 0.99]",
-    "margin": 'margin = 0.1, margin = "2%", or margin = { mean = "2%", p99 = "20%" }',
-    "role": 'role = "report"',
-    "worth": 'worth = "0.0004 EUR"',
+    "margin": 'margin = 0.1, or margin = "2%"',
     "unit": 'unit = "ms"',
     "numerator": 'numerator = "cost"',
     "denominator": 'denominator = "bookings"',
@@ -160,13 +154,7 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
     primary = _typed("primary", fields["primary"], str)
     tables = _typed("metrics", fields["metrics"], dict)
     unguarded = tuple(name for name in IMPLIED if tables.get(name) is False)
-    of_primary, quantile = split_quantile(primary)
-    metrics = {
-        name: _metric(f"metrics.{name}", tables[name], quantile if name == of_primary else None)
-        for name in tables
-        if name not in unguarded
-    }
-    reported = {name: metrics.pop(name) for name in list(metrics) if _only_reports(name, tables[name])}
+    metrics = {name: _metric(f"metrics.{name}", tables[name]) for name in tables if name not in unguarded}
     return Experiment(
         name=_typed("name", fields["name"], str),
         weights=_weights(fields["clusters"]),
@@ -193,10 +181,6 @@ def _experiment(fields: dict[str, Any]) -> Experiment:
         labels=_labels(_typed("labels", fields.get("labels", {}), dict)),
         unguarded=unguarded,
         may_evict=_typed("may_evict", fields.get("may_evict", False), bool),
-        reported=reported,
-        description=" ".join(_typed("description", fields.get("description", ""), str).split()),
-        owner=_typed("owner", fields.get("owner", ""), str).strip(),
-        link=_typed("link", fields.get("link", ""), str).strip(),
     )
 
 
@@ -206,39 +190,6 @@ def _with_primary_quantile(metrics: dict[str, Metric], primary: str) -> dict[str
         return metrics
     quantiles = tuple(sorted({*metrics[name].quantiles, quantile or 0}))
     return metrics | {name: msgspec.structs.replace(metrics[name], quantiles=quantiles)}
-
-
-def _only_reports(name: str, table: dict[str, Any]) -> bool:
-    role = table.get("role", "guardrail")
-    return bool(_choice(f"metrics.{name}.role", role, ("guardrail", "report")) == "report")
-
-
-def _margin(field: str, value: Any) -> tuple[float | None, float | None]:
-    """In the metric's units, or else in percent."""
-    if value is None or (percent := _percent(value)) is None:
-        return None if value is None else _number(field, value, METRIC_EXAMPLES["margin"]), None
-    return None, percent
-
-
-def _quantile_margins(field: str, table: dict[str, Any], quantiles: set[float]) -> tuple[QuantileMargin, ...]:
-    """One that the table leaves out has no margin."""
-    found: dict[float, QuantileMargin] = {}
-    for key, value in table.items():
-        if isinstance(value, dict):
-            raise refuse(f"{field}.{key}", 'it holds a table. Quote a name that has a dot: "p99.9" = "20%"')
-        if key != "mean":
-            if (quantile := split_quantile(f"_.{key}")[1]) is None or quantile in found:
-                raise refuse(f"{field}.{key}", "name `mean` or a quantile such as `p99`, each once.")
-            found[quantile] = QuantileMargin(quantile, *_margin(f"{field}.{key}", value))
-    return tuple(found.get(each, QuantileMargin(each)) for each in sorted(quantiles | found.keys()))
-
-
-def _worth(field: str, value: Any) -> tuple[float, str]:
-    example = METRIC_EXAMPLES["worth"]
-    price = r"\s*([0-9]*\.?[0-9]+(?:[eE]-?[0-9]+)?)\s*([^\s0-9.,]\D*?)\s*"
-    if not (match := re.fullmatch(price, _typed(field, value, str, example)[:200])):
-        raise refuse(field, f"give what one unit is worth, and then its currency. Write: {example}")
-    return float(match[1]), match[2]
 
 
 def _notes(experiment: Experiment, duration_us: int) -> list[str]:
@@ -400,20 +351,16 @@ def _labels(table: dict[str, Any]) -> dict[str, tuple[str, ...]]:
     }
 
 
-def _metric(field: str, value: Any, primary_quantile: float | None) -> Metric:
+def _metric(field: str, value: Any) -> Metric:
     table = _typed(field, value, dict, 'latency_ms = { better = "lower" }')
     if any(isinstance(inner, dict) and key not in METRIC_EXAMPLES for key, inner in table.items()):
         raise refuse(field, 'it holds a table. Quote a name that has a dot: "db.ms" = { better = "lower" }')
     _check_known(f"{field}.", table, METRIC_EXAMPLES)
-    if "better" not in table and ("worth" in table or str(table.get("role")).lower() != "report"):
+    if "better" not in table:
         raise refuse(f"{field}.better", 'it is missing. Add better = "lower" or better = "higher".')
     example = METRIC_EXAMPLES["quantiles"]
-    listed = _typed(f"{field}.quantiles", table.get("quantiles", []), list, example)
-    quantiles = {_number(f"{field}.quantiles", each, example) for each in listed}
-    margins, precision = table.get("margin"), _percent(table.get("precision"))
-    margin, percent = _margin(
-        f"{field}.margin", margins.get("mean") if isinstance(margins, dict) else margins
-    )
+    quantiles = _typed(f"{field}.quantiles", table.get("quantiles", []), list, example)
+    percent, precision = _percent(table.get("margin")), _percent(table.get("precision"))
     if precision is None and "precision" in table:
         raise refuse(
             f"{field}.precision",
@@ -436,16 +383,10 @@ def _metric(field: str, value: Any, primary_quantile: float | None) -> Metric:
     if is_over_time:
         ratio = parts_over_time(field.removeprefix("metrics."), text("denominator"))
     metric = Metric(
-        better=_choice(f"{field}.better", table.get("better", "lower"), ("lower", "higher")),
-        quantiles=tuple(sorted(quantiles)),
-        margin=margin,
+        better=_choice(f"{field}.better", table["better"], ("lower", "higher")),
+        quantiles=tuple(sorted({_number(f"{field}.quantiles", q, example) for q in quantiles})),
+        margin=number("margin") if percent is None else None,
         margin_percent=percent,
-        quantile_margins=_quantile_margins(
-            f"{field}.margin", margins, {*quantiles, *filter(None, [primary_quantile])}
-        )
-        if isinstance(margins, dict)
-        else (),
-        worth=_worth(f"{field}.worth", table["worth"]) if "worth" in table else None,
         unit=text("unit"),
         ratio=ratio,
         precision_percent=precision,

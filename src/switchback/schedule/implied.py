@@ -21,7 +21,7 @@ def with_implied(given: Experiment, stored: Experiment | None) -> Experiment:
     """`stored` is its latest version, unless it is new."""
     given = without_implied(given)
     names = [name for name in IMPLIED if stored is None or name in (*stored.metrics, *stored.unguarded)]
-    taken = {*given.all_metrics, *given.recorded_metrics, *given.unguarded}
+    taken = {*given.metrics, *given.recorded_metrics, *given.unguarded}
     added = {name: Metric("lower", implied=True) for name in names if name not in taken}
     return replace(given, metrics=given.metrics | added)
 

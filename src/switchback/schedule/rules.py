@@ -40,9 +40,6 @@ KEEP_RAW_RANGE_US = (5 * UNITS_US["s"], 3650 * UNITS_US["d"])
 PRECISION_RANGE_PERCENT = (1e-9, 10.0)
 MAX_UNIT_CHARACTERS = 32
 MAX_ADDRESS_CHARACTERS = 2000
-MAX_DESCRIPTION_CHARACTERS = 500
-MAX_OWNER_CHARACTERS = 128
-MAX_WORTH = 1e12
 MAX_DURATION_US = 730 * UNITS_US["d"]
 _INT64 = range(-(1 << 63), 1 << 63)
 
@@ -89,15 +86,12 @@ def check(experiment: Experiment) -> None:
                 f"the settings are over the limit of {MAX_SETTINGS_BYTES} bytes. "
                 "Keep large values elsewhere, and name them here.",
             )
-    if not 0 < len(metrics := experiment.all_metrics) <= MAX_METRICS:
-        raise refuse("metrics", f"there are {len(metrics)}. List from 1 to {MAX_METRICS}.")
-    for name, metric in metrics.items():
+    if not 0 < len(experiment.metrics) <= MAX_METRICS:
+        raise refuse("metrics", f"there are {len(experiment.metrics)}. List from 1 to {MAX_METRICS}.")
+    for name, metric in experiment.metrics.items():
         _check_metric(name, metric)
-        _check_ratio(name, metrics)
-        _check_series(name, metrics)
-        _check_worth(name, metric)
-    _check_reported(experiment)
-    _check_about(experiment)
+        _check_ratio(name, experiment.metrics)
+        _check_series(name, experiment.metrics)
     if len(experiment.series_rules) > MAX_SERIES_RULES:
         raise refuse("metrics", f"up to {MAX_SERIES_RULES} may have a `series`.")
     if (recorded := len(experiment.recorded_metrics)) > MAX_METRICS:
@@ -173,8 +167,8 @@ def with_like_arms(experiment: Experiment) -> Experiment:
 
 def check_counters(experiment: Experiment, stored: Experiment | None = None) -> None:
     """Apart from `check`, because a stored metric may stay as it is. A histogram's parts need no word."""
-    for name, metric in experiment.all_metrics.items():
-        old = stored.all_metrics.get(name) if stored else None
+    for name, metric in experiment.metrics.items():
+        old = stored.metrics.get(name) if stored else None
         is_kept = old and (old.series, old.per, old.counter) == (metric.series, metric.per, None)
         if not metric.per or metric.counter or is_kept:
             continue
@@ -223,45 +217,6 @@ def is_web_address(url: str) -> bool:
     except ValueError:
         return False
     return usable and len(url) <= MAX_ADDRESS_CHARACTERS and url.isprintable() and " " not in url
-
-
-def _check_about(experiment: Experiment) -> None:
-    for field, most in ("description", MAX_DESCRIPTION_CHARACTERS), ("owner", MAX_OWNER_CHARACTERS):
-        if len(text := getattr(experiment, field)) > most or "\n" in text:
-            raise refuse(field, f"use up to {most} characters, on one line. Put the rest behind `link`.")
-    if experiment.link and not is_web_address(experiment.link):
-        raise refuse(
-            "link", f"use an http:// or https:// address with no spaces, up to {MAX_ADDRESS_CHARACTERS} long."
-        )
-
-
-def _check_reported(experiment: Experiment) -> None:
-    for name, metric in experiment.reported.items():
-        field = f"metrics.{name}"
-        if name in (*experiment.metrics, experiment.primary, experiment.primary_metric):
-            raise refuse(f"{field}.role", "the primary metric and the guardrails decide. Remove this.")
-        if metric.margin or metric.margin_percent or metric.quantile_margins:
-            raise refuse(
-                f"{field}.margin", "nothing judges a metric that only reports. Remove this, or `role`."
-            )
-        if (metric.halt_above, metric.halt_below) != (None, None):
-            raise refuse(
-                f"{field}.role", "a metric that only reports stops nothing. Remove this, or its limit."
-            )
-
-
-def _check_worth(name: str, metric: Metric) -> None:
-    if metric.worth is None:
-        return
-    price, currency = metric.worth
-    if metric.gauge:
-        raise refuse(f"metrics.{name}.worth", "a gauge does not add up over requests. Remove this.")
-    if not (0 < price <= MAX_WORTH and 0 < len(currency) <= MAX_UNIT_CHARACTERS and currency.isprintable()):
-        raise refuse(
-            f"metrics.{name}.worth",
-            f"use a price above 0 and up to {MAX_WORTH:g}, and a currency of up to {MAX_UNIT_CHARACTERS} "
-            "characters. `better` says which way saves.",
-        )
 
 
 def _check_labels(experiment: Experiment) -> None:
@@ -357,17 +312,12 @@ def _check_metric(name: str, metric: Metric) -> None:
             raise refuse(
                 f"metrics.{name}.quantiles", f"{quantile:g} is not between 0 and 1. Write 0.99 for the p99."
             )
-    if absent := {each.quantile for each in metric.quantile_margins} - set(metric.quantiles):
+    margins = [margin for margin in (metric.margin, metric.margin_percent) if margin is not None]
+    if len(margins) > 1 or not all(0 < margin < math.inf for margin in margins):
         raise refuse(
-            f"metrics.{name}.margin", f"add {min(absent):g} to its `quantiles`, or remove that margin."
+            f"metrics.{name}.margin",
+            'use one finite number above 0, in the metric\'s units or as a percentage such as "2%".',
         )
-    for statistic in map(metric.of_quantile, (None, *metric.quantiles)):
-        margins = [margin for margin in (statistic.margin, statistic.margin_percent) if margin is not None]
-        if len(margins) > 1 or not all(0 < margin < math.inf for margin in margins):
-            raise refuse(
-                f"metrics.{name}.margin",
-                'use one finite number above 0, in the metric\'s units or as a percentage such as "2%".',
-            )
     if len(metric.unit) > MAX_UNIT_CHARACTERS or not metric.unit.isprintable():
         raise refuse(f"metrics.{name}.unit", f"use up to {MAX_UNIT_CHARACTERS} characters, on one line.")
     if (precision := metric.precision_percent) is not None:

@@ -8,16 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from switchback.analysis.report import (
-    SHIP,
-    Check,
-    Interval,
-    LabelEffect,
-    MetricResult,
-    Results,
-    Verdict,
-    Worth,
-)
+from switchback.analysis.report import SHIP, Check, Interval, LabelEffect, MetricResult, Results, Verdict
 from switchback.analysis.verdicts.amounts import amount, most_harm, size_of
 from switchback.analysis.verdicts.amounts import as_shown as as_shown
 from switchback.schedule.versions import ExperimentRecord
@@ -48,8 +39,6 @@ def standing(results: Results, row: MetricResult) -> Standing:
     """No row may look like a reason to ship while the verdict as a whole is open."""
     if is_withheld(results, row):
         return Standing("withheld", "Withheld")
-    if row.reports:
-        return Standing("undecided", "Reported")
     if row.verdict == "harmful":
         return Standing("harmful", "Harmful")
     if not row.primary:
@@ -121,11 +110,6 @@ def margin_of(row: MetricResult) -> str:
     return f"{size} ({amount(100 * row.margin / abs(row.control), digits=2)}%)"
 
 
-def why_blank(row: MetricResult) -> str:
-    """For a metric that only reports, whose reasons are not among the verdict's. Empty if it has numbers."""
-    return " ".join(row.reasons) if row.reports and row.effect is None else ""
-
-
 def in_points(row: MetricResult) -> MetricResult:
     """For a table: a rate's effect and its ends, in percentage points. Any other row is as it was."""
     if not row.is_share:
@@ -144,39 +128,6 @@ def effect_sentence(row: MetricResult) -> str:
     row = in_points(as_shown(row))
     ends = f", from {signed(row.low)} to {signed(row.high)}" * (row.low is not None)
     return f"Effect on {row.name}: {signed(row.effect, row.unit)}{ends}. That is treatment minus control."
-
-
-def worth_sentence(name: str, worth: Worth) -> str:
-    def money(value: float) -> str:
-        return number(float(f"{abs(value):.3g}"))
-
-    saving, low, high = worth.saving or 0, worth.low, worth.high
-    if not saving and low is not None and high is not None:
-        return (
-            f"The change in {name} shows no saving and no cost: anything from a cost of {money(low)} to a "
-            f"saving of {money(high)} {worth.currency} a month."
-        )
-    verb = "costs" if saving < 0 else "saves"
-    text = f"The change in {name} {verb} about {money(saving)} {worth.currency} a month"
-    if low is None or high is None:
-        return f"{text}, with no interval yet."
-    if low < 0 < high:
-        return f"{text}: anything from a cost of {money(low)} to a saving of {money(high)}."
-    return f"{text}: from {' to '.join(map(money, sorted((low, high), key=abs)))}."
-
-
-def worth_sentences(results: Results) -> list[str]:
-    """Each rests on the interval that its row shows. Empty if no row that can be trusted has a worth."""
-    rows = (as_shown(row) for row in (*results.metrics, *results.reported) if not is_withheld(results, row))
-    found = [worth_sentence(row.name, row.worth) for row in rows if row.worth]
-    short = "" if results.covers_us else " It is only the short-run effect."
-    return [*found, f"That is 30 days of this run's traffic.{short}"] if found else []
-
-
-def about(results: Results) -> str:
-    """What the file says of its purpose and its people, on one line."""
-    parts = results.description, f"Owner: {results.owner}" * bool(results.owner), results.link
-    return " · ".join(filter(None, parts))
 
 
 def doubts(results: Results) -> list[tuple[MetricResult, Check]]:

@@ -139,22 +139,14 @@ class DataLoss:
         outlasting = of_control or check_outlasting(measure, margin - harm)
         return list(filter(None, [check_uncounted(measure, left), outlasting]))
 
-    def check_bounds(
-        self,
-        interval: Interval,
-        verdict: Verdict,
-        control: float | None = None,
-        quantile: float | None = None,
-    ) -> list[Check]:
+    def check_bounds(self, interval: Interval, verdict: Verdict, control: float | None = None) -> list[Check]:
         """Whether what was not seen could take this verdict away. A quantile gives its own `control`."""
         measure = self._measure
         if measure.guardrails:
             return []
         to_mean = self._to_mean(control)
         effect, *ends = (to_mean * abs(each or 0) for each in (interval.effect, interval.low, interval.high))
-        margin = to_mean * (
-            measure.series.metric.of_quantile(quantile).margin_at(control or measure.control) or 0
-        )
+        margin = to_mean * (measure.series.metric.margin_at(control or measure.control) or 0)
         # How far the effect, and the nearer end of its interval, are from losing this verdict.
         room, edge = (
             (margin - effect, margin - max(ends))

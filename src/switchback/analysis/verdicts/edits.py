@@ -28,10 +28,9 @@ def _edit_notes(seen: list[Version]) -> tuple[str, ...]:
 
 
 def earlier_definitions(seen: list[Version]) -> list[Experiment]:
-    """Without the metrics that only report, so that to remove one of those cuts no block off."""
     experiments = [version.experiment for version in seen]
     earlier = {
-        (tuple(before.metrics.items()), before.settles_within_us): replace(before, reported={})
+        (tuple(before.metrics.items()), before.settles_within_us): before
         for before, after in pairwise(experiments)
         if any(_changes_of_rule(before, after))
     }
@@ -76,9 +75,7 @@ def check_settings(case: Case, record: ExperimentRecord) -> Finding:
 
 def could_flatter(before: Experiment, after: Experiment) -> bool:
     metrics = after.metrics | {
-        name: replace(
-            new, margin=old.margin, margin_percent=old.margin_percent, quantile_margins=old.quantile_margins
-        )
+        name: replace(new, margin=old.margin, margin_percent=old.margin_percent)
         for name, old in before.metrics.items()
         if (new := after.metrics.get(name)) and _is_tighter(old, new)
     }
@@ -86,23 +83,8 @@ def could_flatter(before: Experiment, after: Experiment) -> bool:
 
 
 def _is_tighter(old: Metric, new: Metric) -> bool:
-    """Every margin that differs has shrunk."""
-    return all(
-        any(
-            first is not None and second is not None and second <= first
-            for first, second in zip(before, after, strict=True)
-        )
-        for before, after in _changed_margins(old, new)
-    )
-
-
-def _changed_margins(old: Metric, new: Metric) -> list[list[tuple[float | None, float | None]]]:
-    """Of the mean, and of each quantile that both have."""
-    statistics = (
-        (old.of_quantile(q), new.of_quantile(q)) for q in (None, *{*old.quantiles} & {*new.quantiles})
-    )
-    pairs = ([(each.margin, each.margin_percent) for each in both] for both in statistics)
-    return [pair for pair in pairs if pair[0] != pair[1]]
+    margins = (old.margin, new.margin), (old.margin_percent, new.margin_percent)
+    return any(first is not None and second is not None and second <= first for first, second in margins)
 
 
 def _cuts_off(before: Experiment, after: Experiment) -> bool:
@@ -146,7 +128,7 @@ def _changes_of_rule(before: Experiment, after: Experiment) -> Iterator[str]:
 def _metric_changes(old: Metric, new: Metric) -> Iterator[str]:
     if old.better != new.better:
         yield f"made {new.better} better for"
-    if _changed_margins(old, new):
+    if (old.margin, old.margin_percent) != (new.margin, new.margin_percent):
         yield "changed the margin of"
     if old.better == new.better and old.rate_unit != new.rate_unit:
         yield "changed the unit of"

@@ -62,10 +62,7 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
             *(None if None in each else max(each[0] + each[1] - each[2], lowest) for each in ends)
         )
 
-    margin, launch = (
-        measure.series.metric.of_quantile(row.quantile).margin_at(control),
-        widened(answer.launch),
-    )
+    margin, launch = measure.series.metric.margin_at(control), widened(answer.launch)
     behind = measure.contrast.seen if answer.settled else measure.contrast.block_weights > 0
     counts_events = bool(row.ceiling) or (measure.counts_events and row.name == row.metric)
     events_in = float(measure.events.trials[behind].sum()) * counts_events
@@ -121,7 +118,7 @@ def allowing_for_loss(loss: DataLoss, row: MetricResult) -> tuple[MetricResult, 
         half = (row.effect or 0) / 2  # There an effect is as likely to be taken back as to last.
         interval = Interval(row.effect, half, half)
     verdict, control = decide(interval, row), None if row.name == row.metric else row.control
-    checks = [] if verdict == "undecided" else loss.check_bounds(interval, verdict, control, row.quantile)
+    checks = [] if verdict == "undecided" else loss.check_bounds(interval, verdict, control)
     if row.low is None or not (silenced := loss.silenced(control)):
         return row, checks
     for arm, hidden in silenced.items():
@@ -223,7 +220,7 @@ def short_quantile(measure: Measure, q: float, look: Look) -> QuantileEffect | N
 
 def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, trust: Trust) -> MetricResult:
     """A quantile has no slices of its own, so it takes its mean's checks, and their biases in proportion."""
-    row = replace(row, statistic=f"p{100 * q:.10g}", quantile=q)
+    row = replace(row, statistic=f"p{100 * q:.10g}")
     found = short_quantile(measure, q, look) if trust.biases else None
     if not (found and trust.biases and measure.series.histograms):
         reason = (
@@ -233,9 +230,7 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
         if trust.biases and measure.series.metric.series and not measure.series.histograms:
             reason = f"A quantile needs buckets, and a source of {row.metric} has none, as a summary has not."
             row = replace(row, next_steps=(f"Export {row.metric} as a histogram, or drop its `quantiles`.",))
-        return concluded(
-            replace(row, reasons=(reason,), margin=measure.series.metric.of_quantile(q).margin), trust.checks
-        )
+        return concluded(replace(row, reasons=(reason,), margin=measure.series.metric.margin), trust.checks)
     scale = abs(found.control / measure.control) if found.control_error and measure.clear_of_zero else 1.0
     of_mean, histograms = trust.biases, measure.series.histograms
 
@@ -266,7 +261,7 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
 
 
 def _allowing_for_incidents(row: MetricResult, whole: MetricResult, look: Look) -> MetricResult:
-    """One episode can decide an arm's quantile. It proves nothing, but treatment's own may be its doing.
+    """One spell can decide an arm's quantile. It proves nothing, but treatment's own may be its doing.
 
     So if the `whole` run is worse for treatment, the bound takes in that harm too.
     """

@@ -103,7 +103,7 @@ def routes(
             story=story,
             arm=arm_at(record, cluster, number),
             neighbours=_neighbours(record, cluster, number),
-            metrics=record.version_at(number).experiment.all_metrics,
+            metrics=record.version_at(number).experiment.metrics,
             set_aside=reasons_set_aside(record, number),
         )
 

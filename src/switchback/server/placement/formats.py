@@ -34,14 +34,9 @@ def holding_back(heartbeats: Collection[Heartbeat], format: int = LATEST_FORMAT)
 
 def formats_needed(experiment: Experiment) -> dict[str, int]:
     """By field of its file, the first format whose servers can load it. Others would grant nothing."""
-    metrics = experiment.all_metrics.items()
+    metrics = experiment.metrics.items()
     needed = {f"metrics.{name}.counter": 5 for name, each in metrics if each.counter}
     needed |= {f"metrics.{name}.gauge": 7 for name, each in metrics if each.gauge and each.ratio}
-    needed |= {f"metrics.{name}.margin": 7 for name, each in metrics if each.quantile_margins}
-    needed |= {f"metrics.{name}.worth": 7 for name, each in metrics if each.worth}
-    needed |= {f"metrics.{name}.role": 7 for name in experiment.reported}
-    fields = "description", "owner", "link"
-    needed |= {field: 7 for field in fields if getattr(experiment, field)}
     new = {"arms": experiment.candidates, "may_evict": experiment.may_evict, "metrics": experiment.unguarded}
     return needed | {field: 7 for field, is_used in new.items() if is_used}
 
