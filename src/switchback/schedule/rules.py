@@ -39,7 +39,7 @@ SETTLES_WITHIN_RANGE_US = (0, 30 * UNITS_US["d"])
 KEEP_RAW_RANGE_US = (5 * UNITS_US["s"], 3650 * UNITS_US["d"])
 PRECISION_RANGE_PERCENT = (1e-9, 10.0)
 MAX_UNIT_CHARACTERS = 32
-MAX_ADDRESS_CHARACTERS = 2000
+MAX_WEBHOOK_CHARACTERS = 2000
 MAX_DURATION_US = 730 * UNITS_US["d"]
 _INT64 = range(-(1 << 63), 1 << 63)
 
@@ -203,20 +203,16 @@ def check_sealing_rate(experiment: Experiment, stored: Experiment | None = None)
 
 def check_webhook(url: str) -> None:
     """The error does not repeat the address, which may be a secret."""
-    if not is_web_address(url):
-        raise refuse(
-            "webhook",
-            f"use an http:// or https:// address with no spaces, up to {MAX_ADDRESS_CHARACTERS} long.",
-        )
-
-
-def is_web_address(url: str) -> bool:
     try:
         parts = urlsplit(url)
         usable = parts.scheme in ("http", "https") and bool(parts.hostname) and parts.port != 0
     except ValueError:
-        return False
-    return usable and len(url) <= MAX_ADDRESS_CHARACTERS and url.isprintable() and " " not in url
+        usable = False
+    if not usable or len(url) > MAX_WEBHOOK_CHARACTERS or not url.isprintable() or " " in url:
+        raise refuse(
+            "webhook",
+            f"use an http:// or https:// address with no spaces, up to {MAX_WEBHOOK_CHARACTERS} long.",
+        )
 
 
 def _check_labels(experiment: Experiment) -> None:
@@ -267,13 +263,9 @@ def _check_clusters(weights: dict[str, float]) -> None:
             raise refuse(f"clusters.{cluster}", f"the weight is {weight}. Use a finite number above 0.")
 
 
-def check_start(start_us: int) -> None:
-    if not 0 <= start_us < MAX_START_US:
-        raise refuse("start", "the year is out of range. Use a time from now to 2199.")
-
-
 def _check_times(experiment: Experiment) -> None:
-    check_start(experiment.start_us)
+    if not 0 <= experiment.start_us < MAX_START_US:
+        raise refuse("start", "the year is out of range. Use a time from now to 2199.")
     check_range("block", experiment.block_us, BLOCK_RANGE_US)
     check_range("lease", experiment.lease_us, LEASE_RANGE_US)
     check_range("missing_after", experiment.missing_after_us, MISSING_AFTER_RANGE_US)

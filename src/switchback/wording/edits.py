@@ -80,10 +80,6 @@ def _fields(experiment: Experiment, other: Experiment) -> Iterator[tuple[str, st
     fields["metrics"] = {
         name: msgspec.structs.asdict(one) | {"implied": None} for name, one in listed_metrics
     }
-    fields["metrics"] |= {
-        name: msgspec.structs.asdict(one) | {"implied": None, "role": "report"}
-        for name, one in fields.pop("reported").items()
-    }
     fields["metrics"] |= dict.fromkeys(fields.pop("unguarded"), False)
     for name, value in fields.items():
         if name.endswith("_us") and value is not None:
