@@ -4,7 +4,6 @@ import json
 import re
 import threading
 import time
-from datetime import UTC, datetime
 from functools import partial
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
@@ -20,9 +19,6 @@ from .servers import Servers
 TRIPPED = Experiment("tripped", 3600, 600, 600, ("t0", "t1"))
 ROUTER = network.gateway(network.NODES)
 EVENT_FIELDS = ["at", "event", "experiment", "id", "may_ship", "text", "trip", "verdict"]
-EMPTY_FIELDS = ["description", "link", "owner", "reason", "values"]
-"""The file gives no such text, and no block is sealed."""
-CHECKED_FIELDS = ["arms", "by", "clusters", "page"]
 
 
 class Tripwire:
@@ -70,22 +66,6 @@ class Tripwire:
             time.sleep(0.1)
         self.sweep()
 
-    def known_beforehand(self) -> list[str]:
-        """The texts with digits that an event may have. All were fixed before any value was recorded."""
-        name = TRIPPED.name
-        end = datetime.fromtimestamp(self.servers.ask("schedule", name)["start_us"] // SECOND + 7200, UTC)
-        return [
-            *(self.servers.url(server) for server in self.servers.names),
-            *(f"/clusters/{cluster}/blocks/0" for cluster in TRIPPED.clusters),
-            self.servers.ask("history", name)[0]["by_name"],
-            f"ends at {end:%Y-%m-%d %H:%M:%S} UTC",
-            f"flips {name} between 0 and 1.",
-            str({"control": {name: 0}, "treatment": {name: 1}}),
-            "(the limit is 0)",
-            f"All {len(TRIPPED.clusters)} clusters are on control.",
-            *TRIPPED.clusters,
-        ]
-
     def sweep(self) -> None:
         name, report = TRIPPED.name, self.servers.folder.with_name("tripped.html")
         for server in self.servers.names:
@@ -98,14 +78,7 @@ class Tripwire:
         texts |= {str(log): log.read_text() for log in self.servers.folder.glob("servers/*/log")}
         self.canary.judge("the news", texts | {"report": report.read_text(), "webhook": str(self.events)})
         self.expect("the webhook is told of the halt", any(e["event"] == "halted" for e in self.events), True)
-        beforehand = self.known_beforehand()
         for event in self.events:
-            fields = {*EVENT_FIELDS, *EMPTY_FIELDS, *CHECKED_FIELDS}
-            self.expect("an event's other fields", sorted(set(event) - fields), [])
-            self.expect("an event's empty fields", [each for each in EMPTY_FIELDS if event[each]], [])
-            said = str(
-                [event["text"], event.get("trip"), event.get("verdict"), *map(event.get, CHECKED_FIELDS)]
-            )
-            for known in beforehand:
-                said = said.replace(known, "")
+            self.expect("an event's other fields", sorted(set(event) - set(EVENT_FIELDS)), [])
+            said = str([event["text"], event.get("trip"), event.get("verdict")])
             self.expect("numbers in an event", re.findall(r"\d+", said), [])

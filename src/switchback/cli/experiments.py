@@ -300,6 +300,8 @@ def _show_check(experiment: Experiment, starts_now: bool, found: Findings, as_js
 def _submit(path: str, read: ExperimentFile, file: BinaryIO, force: bool) -> Change:
     client = Client()
     fields = _fields(read.experiment, read.starts_now)
+    if not read.names_coin:
+        del fields["coin"]
     body = {"experiment": fields, "request": secrets.token_hex(16), "webhook": read.webhook}
     try:
         return client.post(path, body | ({"force": True} if force else {}), type=Change)

@@ -90,6 +90,7 @@ class ExperimentFile(NamedTuple):
     notes: list[str]
     """For the user, on what may surprise them."""
     webhook: str
+    names_coin: bool
     starts_now: bool
     """The servers then choose the start, and that of `experiment` is only this machine's present."""
 
@@ -110,6 +111,7 @@ def parse_experiment(content: bytes, source: str) -> ExperimentFile:
         experiment,
         _notes(experiment, _duration_us(fields, "duration")),
         webhook,
+        "coin" in fields,
         _is_now(fields["start"]),
     )
 
