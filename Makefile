@@ -22,8 +22,8 @@ test:
 PYTEST = OPENBLAS_NUM_THREADS=1 SWITCHBACK_ETCD="$(CURDIR)/.tools/etcd" \
 	$(BIN)/pytest -n auto --dist worksteal --durations 80 --failures-at-once
 pytest: install
-	$(PYTEST) -m "not wall_clock" $(PYTEST_ARGS); first=$$?; \
-	$(PYTEST) -m wall_clock --maxprocesses $(MAX_WORKERS) $(PYTEST_ARGS); second=$$?; \
+	$(PYTEST) -m "not wall_clock" --margins .margins/cpu.txt $(PYTEST_ARGS); first=$$?; \
+	$(PYTEST) -m wall_clock --maxprocesses $(MAX_WORKERS) --margins .margins/wall-clock.txt $(PYTEST_ARGS); second=$$?; \
 	case $$first$$second in 00|05|50) ;; *) echo "The phases ended with $$first and $$second."; exit 1;; esac
 
 # Or else each worker of each phase compiles every test for itself.

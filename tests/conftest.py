@@ -2,22 +2,23 @@
 
 import gc
 import os
-import socket
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from hypothesis import HealthCheck, settings
 
+from switchback.cli.client import Client
 from switchback.config import CONFIG_VARIABLE
-from switchback.deploy import ports
 from switchback.deploy.install import Install
 from switchback.server.placement.workers import CORES_VARIABLE
 
-pytest_plugins = ["tests.failures", "tests.order", "tests.pauses", "tests.phases", "tests.room"]
+pytest_plugins = [
+    f"tests.{each}" for each in ("failures", "phases", "margins", "order", "pauses", "ports", "room")
+]
 
 # By default an example that takes 200 ms fails, and on a busy machine any example can.
 settings.register_profile("untimed", settings(), deadline=None, suppress_health_check=[HealthCheck.too_slow])
@@ -45,32 +46,43 @@ def _collect_garbage() -> Iterator[None]:
     gc.collect()
 
 
-@pytest.fixture(autouse=True)
-def _keep_ports() -> Iterator[None]:
-    """Until the test ends. Otherwise another could take those of a server that is down for over a minute."""
-    reserve = ports._reserve
-
-    def reserve_and_keep(first_port: int) -> None:
-        reserve(first_port)
-        keeper = kept.enter_context(socket.socket())
-        keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        keeper.bind(("127.0.0.1", first_port))
-
-    with ExitStack() as kept, pytest.MonkeyPatch.context() as patch:
-        patch.setattr(ports, "_reserve", reserve_and_keep)
-        yield
-
-
 @pytest.fixture
-def install(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Install]:
-    """Not started yet. Whatever the test starts in it is killed afterwards."""
+def install(
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    has_failed: Callable[[], bool],
+    _keep_ports_of_installs: None,
+) -> Iterator[Install]:
+    """Not started yet. Whatever the test starts in it is killed afterwards. A failed case's is kept."""
     install = Install(tmp_path / "install")
     monkeypatch.setenv(CONFIG_VARIABLE, str(install.config_path))
     yield install
+    if has_failed() and install.config_path.exists():
+        _tell_about(install)
     bundles = sorted(install.folder.glob("servers/*"))
     install.kill(*(bundle.name for bundle in bundles))
     for log in install.folder.glob("servers/*/log"):  # pytest shows this if the test failed.
         print(f"--- {log}\n{log.read_text(errors='replace')[-6000:]}")
+    if (
+        has_failed() and install.folder.exists()
+    ):  # pytest deletes `tmp_path` if it was the set-up that failed.
+        print(f"--- The install is kept in {install.folder.rename(f'{tmp_path}-install')}")
+
+
+def _tell_about(install: Install) -> None:
+    """What an operator would look at first. CI keeps the output, and no folder."""
+
+    def show(*arguments: str) -> None:
+        command = [Path(sys.executable).with_name("switchback"), *arguments]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=30, env=environment)
+        print(f"--- switchback {' '.join(arguments)}\n{(done.stdout + done.stderr)[:6000]}")
+
+    environment = os.environ | {CONFIG_VARIABLE: str(install.config_path)}
+    with suppress(Exception):  # The case may have broken anything, and its servers must still be killed.
+        names = [each["name"] for each in Client(install.config, 5, 0).get("/v1/experiments")["experiments"]]
+        show("status")
+        for name in names[:3]:
+            show("blocks", name)
 
 
 @pytest.fixture
@@ -86,7 +98,7 @@ def three_servers(install: Install) -> Install:
 
 
 @pytest.fixture
-def cli() -> Callable[..., subprocess.CompletedProcess[str]]:
+def cli(_keep_ports_of_installs: None) -> Callable[..., subprocess.CompletedProcess[str]]:
     """Run the `switchback` command. Unless `check=False`, the test fails if the command does."""
 
     def run(*arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:

@@ -1,6 +1,10 @@
 """Print each failure as it happens, so that a run that is stopped still tells why."""
 
+from collections.abc import Callable, Generator
+
 import pytest
+
+_FAILED = pytest.StashKey[bool]()
 
 
 class Printer:
@@ -22,6 +26,19 @@ class Printer:
                 terminal.write_sep("-", f"{title}, {report.nodeid}")
                 terminal.line(text)
         terminal.flush()
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    report = yield
+    item.stash[_FAILED] = report.failed or item.stash.get(_FAILED, False)
+    return report
+
+
+@pytest.fixture
+def has_failed(request: pytest.FixtureRequest) -> Callable[[], bool]:
+    """For a fixture's teardown."""
+    return lambda: request.node.stash.get(_FAILED, False)
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

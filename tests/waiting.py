@@ -2,10 +2,23 @@
 
 import os
 import subprocess
+from collections.abc import Sequence
 
 import psutil
 
+from switchback.node.sdk import Node
+from switchback.wire.stamp import Status
 from verification.harness.waiting import until as until
+
+
+def until_stamped(nodes: Sequence[Node], status: Status = Status.CONFIRMED, experiments: int = 1) -> None:
+    """Every node has that many stamps, all of that status. One whose clock is before the start has none."""
+
+    def statuses() -> list[list[Status]]:
+        return [[stamp.status for stamp in node.peek().stamps] for node in nodes]
+
+    assert nodes
+    until(lambda: statuses() == [[status] * experiments] * len(nodes))
 
 
 def strike(child: subprocess.Popen[bytes], signal_number: int) -> None:

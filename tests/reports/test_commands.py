@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 import time
+from functools import partial
 
 import duckdb
 import msgspec
@@ -21,6 +22,7 @@ from switchback.cli.client import Client
 from switchback.errors import InputError, NotFoundError
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.experiment import Experiment, Metric
+from tests import waiting
 from tests.creating import created
 from tests.reports.test_export import documented_check
 
@@ -34,12 +36,7 @@ time.sleep(600)
 """
 
 
-def until(condition):
-    deadline = time.monotonic() + 120
-    while not (value := condition()):
-        assert time.monotonic() < deadline
-        time.sleep(0.2)
-    return value
+until = partial(waiting.until, patience_s=120, every_s=0.2)
 
 
 def create():

@@ -2,13 +2,13 @@
 
 import json
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 
 import switchback
 from switchback.wire.stamp import Arm, Status
+from tests.waiting import until
 
 FILE = """
 name = "live"
@@ -21,14 +21,6 @@ seed = {seed}
 primary = "ms"
 metrics.ms.better = "lower"
 """
-
-
-def until(condition):
-    deadline = time.monotonic() + 90
-    while not (found := condition()):
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
-    return found
 
 
 def test_an_edit_a_halt_and_a_revocation_reach_a_node(three_servers, cli, tmp_path):
