@@ -92,9 +92,11 @@ from_debian() {
     works "./$name"
 }
 
+# One at a time on this machine. micromamba deletes the file of its own lock as it ends, so one that waited for
+# that lock and one that starts later both unpack into the package cache, and delete each other's folders.
 from_conda_forge() {
-    [ -n "$conda" ] && command -v micromamba >/dev/null &&
-        micromamba create -q -y -p "$PWD/conda-$name" -c conda-forge "$conda" &&
+    [ -n "$conda" ] && mamba=$(command -v micromamba) &&
+        flock "$mamba" "$mamba" create -q -y -p "$PWD/conda-$name" -c conda-forge "$conda" &&
         ln -sf "$PWD/conda-$name/bin/$name" "$name" && works "./$name"
 }
 

@@ -1,5 +1,6 @@
 """Which program `scripts/get-tool.sh` settles on. Its PATH here has stand-ins, and no way to download."""
 
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -18,7 +19,7 @@ def get(tmp_path, name, on_path, from_conda=None):
 
     path, tools = tmp_path / "bin", tmp_path / "tools"
     path.mkdir()
-    for utility in "mkdir", "ln", "rm", "grep", "head":
+    for utility in "mkdir", "ln", "rm", "grep", "head", "flock":
         (path / utility).symlink_to(shutil.which(utility))
     for each, version in on_path.items():
         program(path / each, f"echo '{version}'")
@@ -47,3 +48,15 @@ def test_an_etcd_that_the_launcher_refuses_is_never_taken(tmp_path, refused):
 def test_a_refused_etcd_on_the_path_is_passed_over(tmp_path):
     result = get(tmp_path, "etcd", {"etcd": "etcd Version: 3.4.16"}, "etcd Version: 3.5.30")
     assert result.stdout.strip() == "etcd Version: 3.5.30"
+
+
+def test_no_two_runs_of_micromamba_overlap(tmp_path):
+    """The stand-in fails beside another of its kind, as the real one can."""
+    (mamba := tmp_path / "micromamba").write_text(
+        f"#!/bin/sh\nmkdir {tmp_path}/busy && sleep 0.5 && rmdir {tmp_path}/busy &&\n"
+        'mkdir -p "$5/bin" && ln -s /bin/echo "$5/bin/weed"\n'
+    )
+    mamba.chmod(0o755)
+    env = {"PATH": f"{tmp_path}:{os.defpath}"}
+    runs = [subprocess.Popen([SCRIPT, tmp_path / checkout, "weed"], env=env) for checkout in "abc"]
+    assert [each.wait() for each in runs] == [0, 0, 0]
