@@ -14,8 +14,6 @@ import math
 import multiprocessing
 import os
 import resource
-import subprocess
-import tempfile
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
@@ -26,9 +24,11 @@ import msgspec
 
 from benchmarks.bulk_node import Node, Record, Shared, Surge
 from benchmarks.bulk_rows import Source
-from benchmarks.main_job import COMMAND, EXPERIMENT
+from benchmarks.main_job import EXPERIMENT
+from switchback.cli.client import Client
 from switchback.clock import SECOND_US
 from switchback.config import ClientConfig
+from switchback.schedule.files import parse_experiment
 from switchback.wire.stamp import Status
 
 HOT_EVERY, HOT_TIMES = 500, 30
@@ -176,10 +176,11 @@ def experiment_files(load: Load, start_s: int) -> list[str]:
 
 
 def create(load: Load, start_s: int) -> None:
+    """Without the command, whose own start could use up the time until theirs."""
     for text in experiment_files(load, start_s):
-        with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
-            print(text, file=file, flush=True)
-            subprocess.run([*COMMAND, "create", file.name], check=True, stdout=subprocess.DEVNULL)
+        Client().post(
+            "/v1/experiments", {"experiment": parse_experiment(text.encode(), "the load").experiment}
+        )
 
 
 async def _sleep_until(unix_s: float) -> None:

@@ -17,13 +17,13 @@ import tempfile
 import time
 from collections import Counter
 from contextlib import ExitStack
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from benchmarks.short_lived import ask, run
+from verification.harness.creating import create_now
 from verification.harness.go import ROOT, build_go, go_program
 from verification.harness.java import build_java, java_command
 from verification.harness.waiting import until
@@ -31,7 +31,7 @@ from verification.harness.waiting import until
 EXPERIMENT = """
 name = "load"
 clusters = ["web-01"]
-start = {start}
+start = "now"
 block = "{block_s}s"
 washout = "0s"
 duration = "24h"
@@ -164,20 +164,18 @@ def main() -> None:
         peer = options.peer and _build_peer(options.peer, folder)
         stack.callback(run, "down", f"{folder}/sb")
         run("up", f"{folder}/sb")
-        start = datetime.fromtimestamp(int(time.time()) + 8, UTC)
-        (folder / "load.toml").write_text(EXPERIMENT.format(start=start.isoformat(), block_s=options.block))
-        run("create", f"{folder}/load.toml")
+        start_s = create_now(EXPERIMENT.format(block_s=options.block))
         command = [sys.executable, "-m", "switchback", "relay", f"{folder}/relay", "--cluster=web-01"]
         relay = stack.enter_context(subprocess.Popen(command))
         stack.callback(relay.terminate)
         bench = Bench(load, relay.pid, options.seconds, peer)
-        time.sleep(max(0, start.timestamp() + 1 - time.time()))
+        time.sleep(max(0, start_s + 1 - time.time()))
         until(lambda: bench.result(bench.start())["confirmed"])
         for case in options.cases:
             getattr(bench, case)()
         if not options.unsealed:
             ended_us = time.time() * 1e6
-            time.sleep((start.timestamp() - time.time()) % options.block)
+            time.sleep((start_s - time.time()) % options.block)
             until(lambda: any(block["end_us"] > ended_us for block in ask("blocks", "load")))
             counts = sum((Counter(block["counts"]) for block in ask("blocks", "load")), Counter())
             assert counts.total() == bench.acknowledged, (counts, bench.acknowledged)

@@ -18,7 +18,7 @@ from switchback.agent.middleware import AsgiMiddleware, WsgiMiddleware, current
 from switchback.agent.openfeature import SwitchbackProvider
 from switchback.errors import InputError
 from switchback.wire.stamp import Status
-from tests.waiting import until
+from tests.waiting import until, until_stamped
 
 
 @pytest.fixture
@@ -167,7 +167,7 @@ def test_a_request_that_has_ended_holds_no_arm_after_a_halt(rig, node):
 
     (context,) = until(lambda: ask("/"))
     rig.cli("halt", "e")
-    until(lambda: all(stamp.status is Status.HALTED for stamp in node.begin().stamps))
+    until_stamped([node], Status.HALTED)
     assert context.run(api.get_client().get_string_value, "e", "control") == "control"
     assert context.run(current).arm("e") == "control"
     context.run(ask, "/health")

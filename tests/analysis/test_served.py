@@ -10,11 +10,13 @@ from subprocess import CompletedProcess
 import pytest
 
 import switchback
+from tests.waiting import until
+from verification.harness.creating import create_now
 
 EXPERIMENT = """
 name = "eviction"
 clusters = ["cache-01"]
-start = {start}
+start = "now"
 block = "500ms"
 washout = "100ms"
 duration = "12s"
@@ -22,11 +24,11 @@ seed = 1
 primary = "latency_ms"
 
 [arms]
-control = {{ policy = "lru" }}
-treatment = {{ policy = "lfu" }}
+control = { policy = "lru" }
+treatment = { policy = "lfu" }
 
 [metrics]
-latency_ms = {{ better = "lower", quantiles = [0.5] }}
+latency_ms = { better = "lower", quantiles = [0.5] }
 """
 
 
@@ -34,18 +36,17 @@ latency_ms = {{ better = "lower", quantiles = [0.5] }}
 def test_results_and_a_plan_come_from_sealed_blocks(
     cli: Callable[..., CompletedProcess[str]], tmp_path: Path
 ) -> None:
-    start = datetime.now(UTC) + timedelta(seconds=8)
-    (tmp_path / "eviction.toml").write_text(EXPERIMENT.format(start=start.isoformat()))
-    cli("create", tmp_path / "eviction.toml")
     with switchback.connect("cache-01", spool_dir=tmp_path / "spool") as node:
+        assert node.wait_ready(90)
+        start = datetime.fromtimestamp(create_now(EXPERIMENT), UTC)
         due_s = time.time()
         while datetime.now(UTC) < start + timedelta(seconds=12):
             request = node.begin()
             request.record(latency_ms=8.0 if request.arm("eviction") == "treatment" else 10.0)
             due_s += 0.002  # A busy machine must not give one arm less traffic.
             time.sleep(max(0, due_s - time.time()))
-    while (found := json.loads(cli("results", "eviction", "--json").stdout))["pairs"] < 12:
-        time.sleep(0.2)
+    until(lambda: json.loads(cli("results", "eviction", "--json").stdout)["pairs"] >= 12)
+    found = json.loads(cli("results", "eviction", "--json").stdout)
 
     assert (found["effect"], found["look"], found["seals"]["count"]) == (pytest.approx(-2), "final", 24)
     assert found["seals"]["digest"] in cli("results", "eviction").stdout

@@ -8,13 +8,13 @@ import pytest
 
 import switchback
 from tests.waiting import until
-from verification.harness.creating import create_file_soon
+from verification.harness.creating import create_now
 
 PAIR_S, RUN_S, OUTAGE_S = 2, 16, 6
 EXPERIMENT = """
 name = "pool"
 clusters = ["a"]
-start = {start}
+start = "now"
 block = "1s"
 washout = "200ms"
 duration = "10m"
@@ -39,7 +39,8 @@ def test_the_run_ends_where_treatment_ended(three_servers, cli, tmp_path):
         return json.loads(cli("results", "pool", "--json").stdout)
 
     with switchback.connect("a", spool_dir=tmp_path / "spool") as node:
-        start = create_file_soon(EXPERIMENT.format, 6)
+        assert node.wait_ready(90)
+        start = create_now(EXPERIMENT)
         app = threading.Thread(target=serve, args=(node,))
         app.start()
         try:

@@ -12,6 +12,7 @@ import switchback
 from switchback.deploy.install import Install
 from tests.analysis.test_served import EXPERIMENT
 from tests.waiting import until
+from verification.harness.creating import create_now
 
 ODD = "<i>=1+1</i>"
 LABELS = f'[labels]\nroute = ["search", "{ODD}"]\nregion = ["eu"]\n'
@@ -20,16 +21,15 @@ FILE = 'settles_within = "0s"\nauto_halt = false\n' + EXPERIMENT
 
 @pytest.mark.usefixtures("three_servers", "no_collections")
 def test_labels_reach_results_the_report_audit_export_and_backups(cli, tmp_path):
-    start = datetime.now(UTC) + timedelta(seconds=8)
-    (tmp_path / "eviction.toml").write_text(FILE.format(start=start.isoformat()) + LABELS)
-    cli("create", tmp_path / "eviction.toml")
     with switchback.connect("cache-01", spool_dir=tmp_path / "spool", labels={"region": "eu"}) as node:
+        assert node.wait_ready(90)
+        start, due_s = datetime.fromtimestamp(create_now(FILE + LABELS), UTC), time.time()
         while datetime.now(UTC) < start + timedelta(seconds=12):
             for route, gain in (("search", 4), (ODD, 0), ("unlisted", 1), ([], 1)):
                 request = node.begin()
                 request.label(route=route)
                 request.record(latency_ms=10.0 - gain * (request.arm("eviction") == "treatment"))
-            time.sleep(0.002)
+            time.sleep(max(0, (due_s := due_s + 0.002) - time.time()))
     until(lambda: json.loads(cli("results", "eviction", "--json").stdout)["pairs"] == 12)
 
     def effects(label):

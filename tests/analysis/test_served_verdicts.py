@@ -9,18 +9,16 @@ import signal
 import subprocess
 import sys
 import time
-from datetime import UTC, datetime
 
 import pytest
 
-from switchback.cli.client import Client
-from switchback.schedule.files import parse_experiment
+from verification.harness.creating import create_now
 
 SECONDS = 32
 EXPERIMENT = """
 name = "{name}"
 clusters = {clusters}
-start = {start}
+start = "now"
 block = "2s"
 washout = "200ms"
 duration = "{seconds}s"
@@ -44,8 +42,10 @@ import os, signal, sys, time
 import switchback
 
 name, cluster, fate = sys.argv[1:4]
-at, end = map(float, sys.argv[4:])
 with switchback.connect(cluster) as node:
+    print(node.wait_ready(90), flush=True)
+    start = int(input())
+    at, end = (start + float(each) for each in sys.argv[4:])
     while time.time() < end:
         request = node.begin()
         treated = request.arm(name) == "treatment"
@@ -63,14 +63,15 @@ with switchback.connect(cluster) as node:
 
 @pytest.mark.usefixtures("one_server")
 def test_each_mishap_gets_its_own_verdict(cli, tmp_path):
-    start = int(time.time()) + 15
-    end, nodes = start + SECONDS, []
+    nodes, starts = {}, {}
 
     def node(name, fate="serves", at_s=0, cluster=None):
         spool = tmp_path / f"disk-{len(nodes)}"
-        command = [sys.executable, "-c", NODE, name, cluster or name, fate, str(start + at_s), str(end + 0.5)]
-        nodes.append(subprocess.Popen(command, env=os.environ | {"SWITCHBACK_SPOOL": str(spool)}))
-        return nodes[-1]
+        command = [sys.executable, "-c", NODE, name, cluster or name, fate, str(at_s), str(SECONDS + 0.5)]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        process = subprocess.Popen(command, env=os.environ | {"SWITCHBACK_SPOOL": str(spool)}, **pipes)
+        nodes[process] = name
+        return process
 
     try:
         for name in ("deploys", "kills", "misspelt"):
@@ -82,16 +83,18 @@ def test_each_mishap_gets_its_own_verdict(cli, tmp_path):
         frozen = node("deploys", "freezes", 9)
         for pair in range(6):
             node("kills", "is killed", 4 * pair)
+        assert [each.stdout.readline() for each in nodes] == ["True\n"] * len(nodes)
         for name in ("deploys", "kills", "errors", "misspelt"):
             text = EXPERIMENT.format(
                 name=name,
                 clusters=json.dumps([name, "off"] if name == "deploys" else [name]),
-                start=datetime.fromtimestamp(start, UTC).isoformat(),
                 seconds=SECONDS,
                 guardrail="erorr" if name == "misspelt" else "error",
             )
-            Client().post("/v1/experiments", {"experiment": parse_experiment(text.encode(), name).experiment})
-        time.sleep(end - time.time())
+            starts[name] = create_now(text)
+        for each, name in nodes.items():
+            print(starts[name], file=each.stdin, flush=True)
+        time.sleep(starts["deploys"] + SECONDS - time.time())
         frozen.send_signal(signal.SIGCONT)
         for each in nodes:
             each.wait(60)

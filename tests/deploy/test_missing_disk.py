@@ -4,9 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
-import time
 from contextlib import contextmanager
-from datetime import UTC, datetime
 
 import pytest
 
@@ -17,13 +15,12 @@ from switchback.deploy.initializing import INIT_PATH, initialize
 from switchback.deploy.ports import free_ports
 from switchback.deploy.remote import fetch
 from switchback.errors import InputError, UnavailableError
-from tests.creating import TOO_LATE
 from tests.waiting import until
 
 FILE = """
 name = "{name}"
 clusters = ["c", "quiet"]
-start = {start}
+start = "now"
 block = "2s"
 washout = "0s"
 duration = "400s"
@@ -41,13 +38,8 @@ class Scene:
         self.data = install.data("s1") / "server"
 
     def create(self, name):
-        def try_once():
-            start = datetime.fromtimestamp(int(time.time()) + 3, UTC).isoformat()
-            (file := self.folder / "e.toml").write_text(FILE.format(name=name, start=start))
-            done = self.cli("create", file, check=False)
-            return TOO_LATE not in done.stderr and done
-
-        until(try_once).check_returncode()
+        (file := self.folder / "e.toml").write_text(FILE.format(name=name))
+        self.cli("create", file)
 
     def connect(self, cluster="c"):
         self.nodes.append(switchback.connect(cluster, spool_dir=self.folder / "spools"))

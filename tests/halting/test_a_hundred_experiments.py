@@ -21,8 +21,11 @@ from tests.halting.watch_rig import plan
 from tests.schedule.world import S
 from tests.server.test_workers import processes_of
 from tests.waiting import until
+from verification.harness.margins import Limit
 
 CLUSTERS, BLOCK_S, BLOCKS = "abcd", 4, 28
+LEAD_S = 40
+"""All start at one moment, which the servers cannot be asked to choose."""
 METRICS = {"ms": Metric("lower"), "error": Metric("lower", halt_above=0.05)}
 
 
@@ -56,7 +59,7 @@ class Cable:
 def test_only_the_culprit_is_withdrawn_and_every_seal_is_exact(install, tmp_path, monkeypatch):
     install.up(3)
     monkeypatch.setattr(Dialer, "welcomed", lambda *_: None)  # Or a node would call around the cut.
-    client, start_us = Client(patience_s=60), int(time.time() + 40) * S
+    client, start_us = Client(patience_s=60), int(time.time() + LEAD_S) * S
     usual = {"start_us": start_us, "lease_us": 300 * S}
     culprit = plan("culprit", 0, METRICS, "ab", **usual)
     short = {"block_us": BLOCK_S * S, "washout_us": S, "blocks": BLOCKS, **usual}
@@ -65,6 +68,7 @@ def test_only_the_culprit_is_withdrawn_and_every_seal_is_exact(install, tmp_path
     ]
     for experiment in culprit, *harmless:
         client.post("/v1/experiments", {"experiment": experiment})
+    assert time.time() - (start_us / S - LEAD_S) < Limit(LEAD_S)
 
     with ExitStack() as stack:
         cable, config = Cable(stack, install.config.ingest[0]), install.config
@@ -103,7 +107,7 @@ def test_only_the_culprit_is_withdrawn_and_every_seal_is_exact(install, tmp_path
             for reader in processes_of(install, server, "reader", "1"):
                 reader.kill()
         until(lambda: statuses["culprit", "a"] is statuses["culprit", "b"] is Status.SUSPENDED)
-        assert time.monotonic() - harmed_s <= 60
+        assert time.monotonic() - harmed_s <= Limit(60)
         cable.is_whole.set()
 
         def seals_of(experiment):
@@ -123,7 +127,7 @@ def test_only_the_culprit_is_withdrawn_and_every_seal_is_exact(install, tmp_path
         Counter(each["verdict"] for each in results),
         Counter(len(each.suspensions) for each in records.values()),
     )
-    assert len(withheld) <= 9, withheld
+    assert len(withheld) <= Limit(9), withheld
     assert not any(records[each.name].halted_us for each in harmless)
 
 
@@ -141,7 +145,8 @@ def test_one_request_counts_in_as_many_experiments_as_a_cluster_takes(install, t
             )
 
         def recorded_in_all():
-            is_in_all = len((request := node.begin()).stamps) == len(names)
+            request = node.begin()
+            is_in_all = [stamp.status for stamp in request.stamps] == [Status.CONFIRMED] * len(names)
             request.record(ms=1) if is_in_all else request.discard()
             return is_in_all
 

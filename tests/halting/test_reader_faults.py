@@ -3,6 +3,7 @@
 import json
 import signal
 import threading
+import time
 from contextlib import ExitStack, suppress
 from functools import partial
 
@@ -12,7 +13,7 @@ import switchback
 from switchback.cli.client import Client
 from switchback.wire.stamp import Status
 from tests.server.test_workers import processes_of
-from tests.waiting import alive, until
+from tests.waiting import alive, until, until_stamped
 from verification.harness.creating import create_file_soon
 
 CLUSTERS = [f"cache-{number}" for number in range(4)]
@@ -87,23 +88,29 @@ def test_the_only_reader_is_paused_and_then_killed(install, cli, tmp_path):
 def test_a_worse_verdict_halts_with_nobody_asking_though_the_reader_dies(install, cli, tmp_path):
     """The slowdown is under the harm watch's bar."""
     install.up(1)
-    create("slower")
     with ExitStack() as stack:
         nodes = [switchback.connect(cluster, spool_dir=tmp_path / "spool") for cluster in CLUSTERS]
         for node in nodes:
             stack.callback(node.close, timeout=0)
 
         def serve():
-            requests = [node.begin() for node in nodes]
-            for request in requests:
-                request.record(slower=17 if request.arm("slower") == "treatment" else 10)
-            return [stamp.status for request in requests for stamp in request.stamps]
+            """At a fixed rate, or the traffic check could take this test's own polling for an effect."""
+            due_s = time.time()
+            while not done.wait((due_s := due_s + 0.02) - time.time()):
+                for request in (node.begin() for node in nodes):
+                    request.record(slower=17 if request.arm("slower") == "treatment" else 10)
 
-        client = Client(patience_s=60)
-        until(lambda: Status.CONFIRMED in serve() and client.get("/v1/experiments/slower")["block"] >= 4)
+        assert all(node.wait_ready(90) for node in nodes)
+        client, done = Client(patience_s=60), threading.Event()
+        (serving := threading.Thread(target=serve)).start()
+        stack.callback(serving.join)
+        stack.callback(done.set)
+        create("slower")
+        until_stamped(nodes)
+        until(lambda: client.get("/v1/experiments/slower")["block"] >= 4)
         (reader,) = processes_of(install, "s1", "reader", "1")
         reader.kill()
-        until(lambda: serve() == [Status.HALTED] * len(nodes))
+        until_stamped(nodes, Status.HALTED)
     summary, found = client.get("/v1/experiments/slower"), client.get("/v1/experiments/slower/results")
     assert (summary["trip"], summary["halting_verdict"]["verdict"], found["verdict"]) == (
         None,

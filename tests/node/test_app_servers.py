@@ -24,13 +24,14 @@ from switchback.deploy.install import Install
 from switchback.deploy.ports import free_ports
 from tests.node.processes import create_and_await_start
 from tests.waiting import until
+from verification.harness.margins import Limit
 
 BIN = Path(sys.executable).parent
 CLUSTERS = [f"web-{number}" for number in range(50)]
 EXPERIMENT = """
 name = "trial"
 clusters = {clusters}
-start = {start}
+start = "now"
 block = "2s"
 washout = "0s"
 duration = "1h"
@@ -177,11 +178,14 @@ def test_sigterm_drains_and_closes_every_stream(trial, tmp_path, server):
 def test_workers_that_serve_a_few_requests_each_are_confirmed(trial, tmp_path, preload):
     with App(trial, tmp_path, f"{GUNICORN} {preload} --max-requests 10 shop:wsgi", WAIT_READY=preload) as app:
         assert until(app.get) == b"sync"
-        assert [app.get() for _ in range(99)] == [b"sync"] * 99
+        for _ in range(99):
+            # A worker serves its ten within milliseconds, so all of them could be excluded at one flip.
+            until(lambda: 0.15 < (time.time() - trial.start_s) % 2 < 1.85)
+            assert app.get() == b"sync"
         assert app.stop() == 0
         counts = app.counts()
     assert counts.total() == 100
-    assert counts["excluded"] < 10  # Those at a flip.
+    assert counts["excluded"] < Limit(10)  # Those at a flip.
 
 
 @pytest.mark.parametrize("wait_ready", ["", "yes"])

@@ -13,14 +13,14 @@ import pytest
 import switchback
 from switchback.clock import SECOND_US, SystemClock
 from tests.node.processes import create_and_await_start, python
-from tests.waiting import until
+from tests.waiting import until, until_stamped
 from verification.harness.wall_clock import WallClock
 
 DAY_S = 24 * 3600
 FILE = """
 name = "{name}"
 clusters = ["cache-01"]
-start = {start}
+start = "now"
 block = "{block_s}s"
 washout = "0s"
 duration = "{duration_s}s"
@@ -96,7 +96,7 @@ def test_requests_after_a_freeze_are_not_included_in_the_block_before(one_server
     with switchback.connect("cache-01", clock=clock) as node:
         start_s = create("e", 8, 2)
         assert node.wait_ready(90)
-        until(lambda: node.peek().stamps)
+        until_stamped([node])
         node._running.runtime.loop.call_soon_threadsafe(freeze)
         assert frozen.wait(90)
         frozen_s = time.time()

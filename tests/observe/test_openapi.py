@@ -29,7 +29,7 @@ def test_the_server(one_server, tmp_path):
         experiment = {
             "name": "e",
             "weights": {"a": 1, "b": 1},
-            "start_us": time.time_ns() // 1000 + 2_000_000,
+            "start_us": None,
             "block_us": 500_000,
             "washout_us": 0,
             "blocks": 4000,
@@ -41,7 +41,8 @@ def test_the_server(one_server, tmp_path):
             "control": {"policy": "lru"},
             "treatment": {"policy": "lfu"},
         }
-        return api.ask("POST", "/v1/experiments", {"experiment": experiment})[0] == 200 and experiment
+        assert api.ask("POST", "/v1/experiments", {"experiment": experiment})[0] == 200
+        return experiment | {"start_us": api.ask("GET", ROOT + "/schedule", name="e")[1]["start_us"]}
 
     def has_a_pilot():
         for node in nodes:
@@ -55,7 +56,7 @@ def test_the_server(one_server, tmp_path):
         assert a.wait_ready(60)
         a.begin().record(x=1)
         assert a.flush(60) and api.ask("GET", "/v1/totals", query="metric=x")[1]["sums"][0][0] == 1
-        nodes, experiment = (a, b), until(created)
+        nodes, experiment = (a, b), created()
         until(has_a_pilot)
         for method, path in sorted(api.operations):
             if method == "GET":

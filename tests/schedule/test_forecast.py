@@ -4,7 +4,6 @@ import json
 import random
 import threading
 import time
-from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -79,9 +78,8 @@ def test_it_says_when_the_disks_fill_and_names_only_ways_that_help():
 
 def test_create_refuses_what_cannot_fit_and_forecasts_what_does(one_server, cli, tmp_path):
     def create(name, duration, *options, fields=""):
-        start = (datetime.now(UTC) + timedelta(seconds=20)).isoformat()
         metrics = "\n".join(f'm{n} = {{ better = "lower" }}' for n in range(100))
-        head = f'name = "{name}"\nclusters = ["a"]\nstart = {start}\nduration = "{duration}"\nseed = 1'
+        head = f'name = "{name}"\nclusters = ["a"]\nstart = "now"\nduration = "{duration}"\nseed = 1'
         (tmp_path / "e.toml").write_text(f'{head}\nprimary = "m0"\n{fields}\n[metrics]\n{metrics}')
         return cli("create", tmp_path / "e.toml", *options, check=False)
 

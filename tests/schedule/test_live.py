@@ -4,7 +4,6 @@ import json
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from datetime import UTC, datetime, timedelta
 
 import switchback
 from switchback.wire.stamp import Arm, Status
@@ -13,7 +12,7 @@ from tests.waiting import until
 FILE = """
 name = "live"
 clusters = ["eu-1", "us-1"]
-start = {start}
+start = "now"
 block = "1s"
 duration = "1h"
 lease = "5s"
@@ -28,8 +27,7 @@ def test_an_edit_a_halt_and_a_revocation_reach_a_node(three_servers, cli, tmp_pa
     issued = json.loads(
         cli("credentials", "issue", "node", "--cluster", "eu-*", "--out", config, "--json").stdout
     )
-    start = (datetime.now(UTC) + timedelta(seconds=10)).isoformat()
-    file.write_text(FILE.format(start=start, seed=1))
+    file.write_text(FILE.format(seed=1))
     cli("create", file)
 
     with ExitStack() as stack:
@@ -45,7 +43,7 @@ def test_an_edit_a_halt_and_a_revocation_reach_a_node(three_servers, cli, tmp_pa
 
         until(lambda: stamp(1, Status.CONFIRMED))
         assert not stranger.begin().stamps and not stranger.stats().connected
-        file.write_text(FILE.format(start=start, seed=2))
+        file.write_text(FILE.format(seed=2))
         change = json.loads(cli("edit", file, "--json").stdout)
         edited = until(lambda: stamp(2, Status.CONFIRMED))
         shown = json.loads(cli("schedule", "live", "--json").stdout)

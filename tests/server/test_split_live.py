@@ -6,7 +6,6 @@ import os
 import shutil
 import threading
 from contextlib import ExitStack
-from datetime import UTC, datetime, timedelta
 
 import pyarrow.parquet as pq
 
@@ -17,7 +16,6 @@ from switchback.node.link.tls import open_tls
 from switchback.server.ingest.limits import SPLIT_STREAMS
 from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
 from switchback.wire.messages import PROTOCOL, Hello, Welcome
-from tests.creating import TOO_LATE
 from tests.observe.asking import Api, samples
 from tests.waiting import until
 
@@ -25,7 +23,7 @@ CROWD = SPLIT_STREAMS + 50
 FILE = """
 name = "{name}"
 clusters = ["big"]
-start = {start}
+start = "now"
 block = "2s"
 duration = "1h"
 seed = 1
@@ -36,13 +34,8 @@ metrics.{name} = {{ better = "lower", {limit} }}
 
 
 def create(cli, folder, name, limit="quantiles = []"):
-    def answer():
-        start = (datetime.now(UTC) + timedelta(seconds=4)).isoformat()
-        (folder / name).write_text(FILE.format(name=name, start=start, limit=limit))
-        done = cli("create", folder / name, check=False)
-        return TOO_LATE not in done.stderr and done
-
-    until(answer).check_returncode()
+    (folder / name).write_text(FILE.format(name=name, limit=limit))
+    cli("create", folder / name)
 
 
 async def register_a_crowd(config):

@@ -1,4 +1,8 @@
-"""Creating an experiment that starts within seconds, on a machine that may stand still for longer."""
+"""Creating an experiment that starts within seconds, on a machine that may stand still for longer.
+
+Set up first, and then use `create_now`. The servers' own start can be up to a block away, or a minute, so the
+other two are for long blocks and for experiments that must start at a given moment.
+"""
 
 import subprocess
 import sys
@@ -6,14 +10,25 @@ import time
 from collections.abc import Callable
 from datetime import UTC, datetime
 
+import msgspec
 from msgspec.structs import replace
 
 from switchback.cli.client import Client
+from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.files import parse_experiment
 
 TOO_LATE = "is in the past, or less than"
 _TRIES = 5
+
+
+def create_now(text: str, client: Client | None = None) -> int:
+    """From a file that says `start = "now"`. Return the servers' start, as a Unix second."""
+    read, client = parse_experiment(text.encode(), "the file"), client or Client()
+    assert read.starts_now
+    client.post("/v1/experiments", {"experiment": msgspec.to_builtins(read.experiment) | {"start_us": None}})
+    return int(client.get(f"/v1/experiments/{read.experiment.name}/schedule")["start_us"]) // SECOND_US
 
 
 def create_soon(client: Client, experiment: Experiment, start_us: Callable[[], int]) -> Experiment:

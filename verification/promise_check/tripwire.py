@@ -55,7 +55,7 @@ class Tripwire:
         while statuses != {"halted"} and now() < start + 60 * SECOND:
             time.sleep(0.02)
             requests = [node.begin() for node in nodes]
-            statuses = {stamp.status.label for request in requests for stamp in request.stamps}
+            statuses = {" ".join(stamp.status.label for stamp in request.stamps) for request in requests}
             for request in requests:
                 request.record(id=1, value=SECRET if request.arm(TRIPPED.name) == "treatment" else 1)
         for node in nodes:
