@@ -281,6 +281,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A driver that stood alone for a moment used up another cache's place](passing-driver-takes-a-place.md)
 - [Returning harm was waited out for longer than a block](patience-outlasted-short-blocks.md)
 - [A server's pause was made up twice](pause-is-made-up-twice.md)
+- [A pause on control put made-up values in every quantile](pause-on-control-made-up-quantiles.md)
 - [A paused or starved door kept a halt from its nodes](paused-door-delays-a-halt.md)
 - [A time keeper whose clock stood still set the whole fleet back](paused-keeper-sets-time-back.md)
 - [A paused owner declares a rollback, and every experiment ends](paused-owner-declares-a-rollback.md)

@@ -45,7 +45,7 @@ HaltStore = Literal[1]
 SERVER_SETTINGS: Final = 1
 BUNDLE: Final = 1
 SUMMARIES: Final = 5
-PANEL_PART: Final = 13
+PANEL_PART: Final = 14
 BACKUP: Final = 1
 
 # Nodes and agents

@@ -69,7 +69,9 @@ class Beside(NamedTuple):
 class LongRunEffect:
     """Each estimate is in the metric's units, and None if this schedule cannot show it."""
 
-    def __init__(self, measure: Measure) -> None:
+    def __init__(self, measure: Measure, counts: Floats | None = None) -> None:
+        """`counts` are by cluster and block: the values that the holds rest on, unless that is all."""
+        self._counts = measure.counts if counts is None else counts
         self._measure, self._table, self._contrast = measure, measure.table, measure.contrast
         self._schedule, self._seen = measure.table.schedule, measure.contrast.seen
         self._treated, self._gaps = measure.contrast.treated, Gaps(self._seen)
@@ -160,7 +162,7 @@ class LongRunEffect:
         measure, table = self._measure, self._table
         applied = self._treated * ran_its_arm(measure.confirmed, measure.excluded)
         applied = applied if table.suspended is None else applied * ~table.suspended
-        counts = measure.counts * self._seen * (measure.ratio.has_data if measure.ratio else 1)
+        counts = self._counts * self._seen * (measure.ratio.has_data if measure.ratio else 1)
         return FleetSeries(applied, self._schedule.short.repeat(2, axis=1), counts, self._schedule.sides)
 
     @cached_property

@@ -201,7 +201,7 @@ class Panel:
         grid, merged = self._metric(name)
         fields = self._view(grid, clusters, blocks)
         counts, sums = (fields[at : at + SLICES_USED].transpose(1, 2, 0) for at in (0, SLICES_USED))
-        invalid, *left_out = fields[2 * SLICES_USED :]
+        invalid, unbucketed, *left_out = fields[2 * SLICES_USED :]
         histograms = merged.over(range(blocks.start // 2, blocks.stop // 2))
         excluded, washout, carried, guard, *outlasting = map(Totals, left_out[0::2], left_out[1::2])
         mixed = self.tallies(clusters, blocks).mixed > 0
@@ -220,6 +220,7 @@ class Panel:
             guard,
             None,
             tuple(outlasting),
+            unbucketed=unbucketed if unbucketed.any() else None,
         )
 
     def label_series(self, key: str, metric: Metric, clusters: Sequence[str], blocks: range) -> Series:

@@ -29,8 +29,8 @@ FORMAT = formats.PANEL_PART
 
 SLICES_USED = KEPT.stop
 """No estimate uses the guard window."""
-METRIC_FIELDS = 2 * SLICES_USED + 13
-"""Each slice's count, each slice's sum, the kept invalid values, and six kinds that are left out."""
+METRIC_FIELDS = 2 * SLICES_USED + 14
+"""Each slice's count and sum, the kept values that are invalid or unbucketed, and six kinds left out."""
 LABEL_FIELDS = 2
 """The kept window's count and sum. There may be hundreds of these series, so they have no slices."""
 _STUCK = (
@@ -230,6 +230,8 @@ class PartBuilder:
         self._unpaired: dict[tuple[str, int], tuple[Arm, dict[str, _Buckets]]] = {}
 
     def add(self, seal: Seal, digest: str) -> None:
+        self.add_histograms(seal)
+        measured, has_histograms = seal.metrics, _has_histograms(seal)
         suspended, seal = sum(seal.excluded.get(Status.SUSPENDED.label, ())), as_scheduled(seal)
         place = self._clusters.setdefault(seal.cluster, len(self._clusters)), seal.plan.block
         confirmed = sum(seal.confirmed[KEPT])
@@ -257,17 +259,16 @@ class PartBuilder:
             others = seal.excluded_metrics.get(name)
             left_out = *_left_out(summary, others), *_carried_over(seal, name), *_guard(summary, others)
             left_out += _outlasting(seal, name)
-            self._metric(name)[0].append(place, (*by_slice, sum(summary.slice_invalid[KEPT]), *left_out))
+            unbucketed = summary.count - measured[name].count * has_histograms if suspended else 0
+            invalid = sum(summary.slice_invalid[KEPT])
+            self._metric(name)[0].append(place, (*by_slice, invalid, unbucketed, *left_out))
         for key, summary in seal.by_label.items():
             self._metric(key, by_label=True)[0].append(place, (summary.count, summary.sum))
-        self.add_histograms(seal)
 
     def add_histograms(self, seal: Seal) -> None:
         """By itself, this is for a seal whose row is in an earlier part, and whose pair is completed here."""
-        seal = as_scheduled(seal)
-        excluded = sum(sum(counts[KEPT]) for counts in seal.excluded.values())
         pair, buckets = seal.plan.block // 2, dict[str, _Buckets]()
-        if ran_its_arm(sum(seal.confirmed[KEPT]), excluded):
+        if _has_histograms(seal):
             for name, summary in (seal.metrics | seal.by_label).items():
                 self._metric(name, name in seal.by_label)
                 buckets[name] = summary.buckets, summary.bucket_counts
@@ -297,6 +298,12 @@ class PartBuilder:
             if by_label:
                 self._label_keys.add(name)
         return self._metrics[name]
+
+
+def _has_histograms(seal: Seal) -> bool:
+    """Only confirmed values have buckets, and with too few of them a block has no histogram."""
+    excluded = sum(sum(counts[KEPT]) for counts in seal.excluded.values())
+    return bool(ran_its_arm(sum(seal.confirmed[KEPT]), excluded))
 
 
 def _unwatched_apps(seal: Seal) -> int:

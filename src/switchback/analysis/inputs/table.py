@@ -153,6 +153,12 @@ class Histograms:
             self.keys, self.short * kept, None if self.blocks is None else self.blocks * kept[..., None]
         )
 
+    def only_in_blocks(self, blocks: Flags) -> "Histograms":
+        """The short pairs stay as they are."""
+        return replace(
+            self, blocks=None if self.blocks is None else self.blocks * blocks.reshape(-1, 2, 1, 1)
+        )
+
 
 class Totals(NamedTuple):
     """By cluster and block."""
@@ -225,6 +231,8 @@ class Series:
     """Those of `invalid` that are the requests of a source from whose series it cannot be made."""
     of_lookups: bool = False
     """Its values are a cache's lookups, of which a request may make any number."""
+    unbucketed: Floats | None = None
+    """By cluster and block: the kept values that a pause or a suspension left out of `histograms`."""
 
     def first(self, pairs: int) -> "Series":
         return self._with(lambda array: array[:, : 2 * pairs], lambda merged: merged.first(pairs))
@@ -255,6 +263,7 @@ class Series:
             tuple(Totals(*map(cut, each)) for each in self.outlasting),
             blind=None if self.blind is None else cut(self.blind),
             of_lookups=self.of_lookups,
+            unbucketed=None if self.unbucketed is None else cut(self.unbucketed),
         )
 
 

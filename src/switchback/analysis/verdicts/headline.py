@@ -34,6 +34,7 @@ _CAUSES = {
     "traffic": "the two arms did not serve the same requests",
     "recorded": "treatment changes which requests record {}",
     "uncounted_harm": "treatment did harm in requests that the estimate leaves out",
+    "unbucketed": "too much of the run was paused or suspended to measure {}",
     "outlasting": "requests that outlast their block could change the answer",
     "carry_over": _CARRY_OVER,
     "previous_arm": _CARRY_OVER,

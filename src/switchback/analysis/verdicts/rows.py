@@ -15,9 +15,10 @@ from switchback.analysis.checks.loss_under_load import FIND_THE_CAUSE, Hidden
 from switchback.analysis.checks.neighbours import check_neighbours
 from switchback.analysis.checks.outlasting import TAIL_SHARE, check_outlasting_tail
 from switchback.analysis.checks.tail import check_tail
+from switchback.analysis.checks.unbucketed import check_unbucketed, counts_for_holds
 from switchback.analysis.estimates.answer import Answer
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, Look
-from switchback.analysis.estimates.long_run_effect import Beside
+from switchback.analysis.estimates.long_run_effect import Beside, LongRunEffect
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.estimates.quantiles import (
     QuantileEffect,
@@ -233,11 +234,14 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
         return concluded(replace(row, reasons=(reason,), margin=measure.series.metric.margin), trust.checks)
     scale = abs(found.control / measure.control) if found.control_error and measure.clear_of_zero else 1.0
     of_mean, histograms = trust.biases, measure.series.histograms
+    counts = counts_for_holds(measure, q)
+    launch = of_mean.launch if counts is None else LongRunEffect(measure, counts)
+    if counts is not None:
+        histograms = histograms.only_in_blocks(counts.sum(axis=0) > 0)
 
     def answer_from_holds(with_incidents: bool) -> Answer:
-        phases = of_mean.launch.phases
-        by_block = quantile_by_block(histograms, q, measure.table.schedule, phases, with_incidents)
-        holds, beside = (None, Beside()) if by_block is None else of_mean.launch.holds_of(by_block, q)
+        by_block = quantile_by_block(histograms, q, measure.table.schedule, launch.phases, with_incidents)
+        holds, beside = (None, Beside()) if by_block is None else launch.holds_of(by_block, q)
         return Answer(of_mean, found.estimate, holds, look, scale, beside)
 
     answer = answer_from_holds(with_incidents=False)
@@ -252,6 +256,7 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
         *launch_checks(measure, row, answer, found.interval),
         tail,
         check_outlasting_tail(measure, row, q),
+        check_unbucketed(measure, row, q),
     )
     row = replace(row, checks=tuple(filter(None, checks)))
     if answer.settled:

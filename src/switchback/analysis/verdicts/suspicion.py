@@ -6,7 +6,6 @@ arm, where an unrelated incident weighs on both arms alike. The harm that a susp
 number, so harm that went with treatment stands in the way of shipping until it is explained.
 """
 
-from collections import Counter
 from collections.abc import Sequence
 from itertools import compress
 
@@ -17,7 +16,6 @@ from switchback.analysis.inputs.table import Flags
 from switchback.analysis.report import DO_NOT_SHIP, SHIPPABLE
 from switchback.analysis.verdicts.checklist import PASSED, Case, Finding
 from switchback.clock import SECOND_US
-from switchback.ledger.histogram import bucket_of
 from switchback.ledger.seal import ExcludedSummary, MetricSummary, Seal
 from switchback.schedule.plan import KEPT, SLICES
 from switchback.schedule.versions import ExperimentRecord
@@ -55,24 +53,13 @@ def as_scheduled(seal: Seal) -> Seal:
 
 
 def _joined(own: MetricSummary, excluded: ExcludedSummary, moved: Flags) -> MetricSummary:
-    """Excluded values have no histogram, so each slice's stand at their mean."""
+    """Excluded values have no buckets, and none are made up. So the histogram stays short of the count."""
     counts, sums = list(own.slice_counts), list(own.slice_sums)
-    buckets = Counter(dict(zip(own.buckets, own.bucket_counts, strict=True)))
     for index in compress(range(SLICES), moved):
-        count, total = excluded.slice_counts[index], excluded.slice_sums[index]
-        counts[index] += count
-        sums[index] += total
-        if count and KEPT.start <= index < KEPT.stop:
-            buckets[bucket_of(total / count)] += count
-    keys = tuple(sorted(buckets))
+        counts[index] += excluded.slice_counts[index]
+        sums[index] += excluded.slice_sums[index]
     return replace(
-        own,
-        count=sum(counts[KEPT]),
-        sum=sum(sums[KEPT]),
-        buckets=keys,
-        bucket_counts=tuple(buckets[key] for key in keys),
-        slice_counts=tuple(counts),
-        slice_sums=tuple(sums),
+        own, count=sum(counts[KEPT]), sum=sum(sums[KEPT]), slice_counts=tuple(counts), slice_sums=tuple(sums)
     )
 
 
