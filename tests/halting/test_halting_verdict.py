@@ -13,7 +13,8 @@ from switchback.schedule.versions import decode_record
 from switchback.schedule.views import Summary
 from switchback.server.halting.announcements import Announcements
 from switchback.server.halting.announcer import Announcer
-from switchback.server.results.verdicts import basis_of, judged
+from switchback.server.results.briefs import Briefs
+from switchback.server.results.verdicts import basis_of, judged_or_failed
 from switchback.wording import concerns
 from tests.analysis.test_results import panel_of
 from tests.analysis.worlds import experiment, recorded, seals
@@ -63,7 +64,10 @@ class Rig:
         if self.reader_is_dead:
             raise UnavailableError("This server's reader ended before it had answered.")
         self.analyses += 1
-        return judged(results(self.panel, record))
+        return await judged_or_failed(record.name, self._analysis(record))
+
+    async def _analysis(self, record):
+        return results(self.panel, record)
 
 
 async def test_a_worse_treatment_halts_and_every_surface_says_why():
@@ -115,6 +119,22 @@ async def test_the_halt_survives_a_dead_reader_and_a_lost_write():
     rig.reader_is_dead, rig.world.store.write_faults = False, ["lost", "lost"]
     await rig.look()
     assert rig.record.halted_us is None
+    await rig.look()
+    assert rig.record.halting_verdict.verdict == "worse"
+
+
+async def test_a_crash_of_the_analysis_is_urgent_news_once_and_the_loss_halts_when_it_ends(monkeypatch):
+    rig = await Rig(PLAN, 1.7).begin()
+    with monkeypatch.context() as patch:
+        patch.setattr("switchback.analysis.results.case_of", lambda *_: 1 / 0)
+        await rig.look()
+        told = await rig.look()
+        brief = (await Briefs(rig, lambda _: told).of([rig.record], 600))[PLAN.name]
+    assert [(each.verdict, "analysis failed" in each.text) for each in told.undelivered] == [
+        ("withheld", True)
+    ]
+    concern = concerns.of_verdict(Summary.of(rig.record, rig.world.now_us), "running", *brief[:2])
+    assert concern.urgent and "analysis failed" in concern.text and "switchback halt" in concern.text
     await rig.look()
     assert rig.record.halting_verdict.verdict == "worse"
 

@@ -82,8 +82,8 @@ class LongRunEffect:
 
     @cached_property
     def horizon(self) -> float:
-        """The time to settle, in blocks."""
-        return (self._declared_us or DEFAULT_HOLD_US) / self.block_us
+        """The time to settle, in blocks. It is at least one, since holds show nothing that is shorter."""
+        return max((self._declared_us or DEFAULT_HOLD_US) / self.block_us, 1.0)
 
     @cached_property
     def shared(self) -> Estimate | None:

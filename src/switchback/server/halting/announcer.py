@@ -21,7 +21,7 @@ from switchback.schedule.versions import ExperimentRecord, HaltingVerdict
 from switchback.server.core import Core
 from switchback.server.halting.announcements import ANNOUNCEMENTS, Announced, Announcements, verdict_of_halt
 from switchback.server.halting.webhook import try_delivery
-from switchback.server.results.briefs import Findings
+from switchback.server.results.briefs import FAILED, Findings
 from switchback.server.watch.restarts import forget_restarts
 from switchback.server.watch.usual_levels import UsualLevels
 from switchback.service.exposition import Scrape
@@ -114,7 +114,8 @@ class Announcer:
         basis = await self._findings.basis(record)
         if not basis.has_seals or basis.key == self.announced(record.name).judged:
             return
-        verdict, headline, halting, _ = await self._findings.verdict(record)
+        verdict, headline, halting, _ = judged = await self._findings.verdict(record)
+        key = "" if judged == FAILED else basis.key
         if halting and _halts_now(self._core.catalog.record_of(record.name), halting, self._now_us()):
             # The basis is not noted as judged, so whichever server comes next repeats a halt that failed.
             log.warning("halting %s: %s", record.name, halting)
@@ -123,9 +124,7 @@ class Announcer:
             return
         await self._announcements.change(
             record.name,
-            lambda old: old.after_results(
-                record, self._now_us(), basis.key, verdict, headline, basis.all_sealed
-            ),
+            lambda old: old.after_results(record, self._now_us(), key, verdict, headline, basis.all_sealed),
         )
 
 

@@ -19,7 +19,7 @@ from switchback.server.http.questions import Answer, Question
 from switchback.server.results.fleet import exclusions, latest_seals
 from switchback.server.results.reader import Reader
 from switchback.server.results.stand_ins import StandIns
-from switchback.server.results.verdicts import basis_of, beside, judged
+from switchback.server.results.verdicts import basis_of, beside, judged_or_failed
 from switchback.service.http import json_response
 
 log = logging.getLogger(__name__)
@@ -47,7 +47,7 @@ def routes(catalog: Catalog, reader: Reader, stand_ins: StandIns) -> list[web.Ro
         )
         others, hidden = beside(record, catalog, (each.scope for each in readers))
         find = partial(reader.analyze, record, results, others, hidden)
-        return json_response(judged(await stand_ins.current(record, hidden, find)))
+        return json_response(await judged_or_failed(record.name, stand_ins.current(record, hidden, find)))
 
     async def answer(number: int, question: Question) -> Answer:
         try:

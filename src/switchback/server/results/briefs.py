@@ -36,6 +36,15 @@ class Judged(NamedTuple):
     """It rests on the blocks before this one."""
 
 
+FAILED = Judged(
+    "withheld",
+    "Do not ship. The analysis failed, so no loss would halt this experiment. This is a fault in Switchback: "
+    "please report it, with the server's log.",
+    None,
+)
+"""It stands for a verdict, so that everything which tells of one tells of this. It is never kept as final."""
+
+
 class Findings(Protocol):
     """What a server's own process needs of the seals. Its reader works them out."""
 
@@ -76,5 +85,6 @@ class Briefs:
     async def _work_out(self, record: ExperimentRecord, basis: Basis) -> Brief:
         judged = await self._findings.verdict(record)
         brief = Brief(judged.verdict, judged.headline, basis.all_sealed)
-        self._known[record.name] = basis.key, brief
+        if judged != FAILED:
+            self._known[record.name] = basis.key, brief
         return brief

@@ -1,6 +1,7 @@
 """What a verdict rests on, from the seals."""
 
-from collections.abc import Iterable
+import logging
+from collections.abc import Awaitable, Iterable
 from importlib.metadata import version
 
 import msgspec
@@ -10,14 +11,17 @@ from switchback.analysis.inputs.neighbours import overlapping
 from switchback.analysis.report import Results
 from switchback.analysis.results import sealed_everywhere
 from switchback.analysis.verdicts.halting_verdict import halting_verdict
+from switchback.errors import SwitchbackError
 from switchback.schedule.versions import ExperimentRecord
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.scope import Scope
-from switchback.server.results.briefs import Basis, Judged
+from switchback.server.results.briefs import FAILED, Basis, Judged
 from switchback.server.results.reader import Reader
 
 RELEASE = version("switchback-fleet")
 """Part of every basis, since the next release may judge the same seals otherwise, or halt on them."""
+
+log = logging.getLogger(__name__)
 
 
 async def basis_of(record: ExperimentRecord, reader: Reader) -> Basis:
@@ -48,3 +52,14 @@ def beside(
 def judged(found: Results) -> Judged:
     end_block = found.seals.last_block + 1 if found.seals else 0
     return Judged(found.verdict, found.headline, halting_verdict(found), end_block)
+
+
+async def judged_or_failed(name: str, analysis: Awaitable[Results]) -> Judged:
+    """Nobody may be asking for results, so a crash that only a log had would leave a loss running unsaid."""
+    try:
+        return judged(await analysis)
+    except SwitchbackError:
+        raise
+    except Exception:
+        log.exception("Failed to analyze %s", name)
+        return FAILED
