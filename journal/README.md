@@ -129,6 +129,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Sums in a seal are exact](exact-sums.md)
 - [The fold in numpy or in C](fold-native.md)
 - [A bound on everything in a shard](bounded-shard.md)
+- [Blocks that wait move to the archive](waiting-blocks.md)
 - [Old dedupe marks](old-dedupe-marks.md)
 - [When a vanished node leaves the roster](leaving-the-roster.md)
 - [Splitting a cluster over shards](splitting-a-cluster.md)

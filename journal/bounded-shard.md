@@ -19,7 +19,7 @@ Both had one shape: something without a bound met a hard limit. So we listed all
 | Drops | Missing spans in a seal | 20,000. Past that, each stream's later spans are named as one. |
 | An outage | Blocks opened in a step | 128, and nothing else happens until all are open. |
 | An outage | Seals in a step | 64, or 1 MiB. |
-| An outage | Open blocks that hold data | 8,192 blocks times metrics. A stream that is further ahead waits in its spool. |
+| An outage | Open blocks that hold data | 8,192 overdue blocks times metrics. The rest [move to the archive](waiting-blocks.md). At first a stream that was further ahead waited in its spool. |
 | All of these | A checkpoint, or a step's reports | Stored in parts if need be. |
 
 `server/limits.py` has the numbers, and asserts how they relate.

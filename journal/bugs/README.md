@@ -264,6 +264,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One credential's clusters took every shard](one-credential-takes-every-shard.md)
 - [The ask of a child that served one job was forgotten](one-job-child-s-ask-is-lost.md)
 - [A server with one bad link took a healthy server's vote away](one-launcher-unseats-a-healthy-member.md)
+- [One vanished node stopped every acknowledgement in its cluster](one-lost-node-stops-its-cluster.md)
 - [One odd `unit` froze the agent](one-odd-unit-freezes-the-agent.md)
 - [One stray value, or many infinite ones, blinded the harm watch](one-value-blinded-the-watch.md)
 - [One of three zones can get most of etcd's seats](one-zone-gets-most-seats.md)

@@ -8,8 +8,8 @@ the fields of each array.
 from typing import Final, Literal
 
 # The log
-Ledger = Literal[1, 2, 3, 4, 5, 6, 7]
-LEDGER: Final = 7
+Ledger = Literal[1, 2, 3, 4, 5, 6, 7, 8]
+LEDGER: Final = 8
 LAST_FROZEN_LEDGER: Final = 4
 LogHead = Literal[1, 2]
 LOG_HEAD: Final = 2
@@ -20,6 +20,7 @@ SealParts = Literal[1]
 RetiredShard = Literal[1]
 MarkPage = Literal[1]
 AnswerPage = Literal[1]
+TallyPage = Literal[1]
 LossCheck = Literal[1]
 NamedPage = Literal[1]
 RetentionPolicy = Literal[1]

@@ -108,15 +108,13 @@ async def test_the_watch_is_told_whether_nodes_still_report():
     assert 0 < seen_us[0] < seen_us[1] <= seen_us[2] == seen_us[3] and watched.watermarks_us[1] == 0
 
 
-@pytest.mark.parametrize("cause", ["dead node", "full disk"])
+@pytest.mark.parametrize("cause", ["stalled archive", "full disk"])
 @simulated
 async def test_the_watch_sees_batches_that_are_held_back_and_counts_them_once(monkeypatch, cause):
-    monkeypatch.setattr(limits, "OPEN_SUMMARIES", 8)
     watched = await Watched.start()
     await watched.run(20, Watching())
-    if cause == "dead node":
-        watched.dead = await RawClient.join(watched.world)
-        monkeypatch.setattr("switchback.ledger.sealing.due", lambda *_: iter(()))
+    if cause == "stalled archive":
+        monkeypatch.setattr(limits, "MOST_PACKED_BYTES", 0)
     else:
         watched.machine.disk.others_bytes = 1 << 30
     before = await watched.run(30, Watching())

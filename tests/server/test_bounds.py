@@ -12,6 +12,7 @@ from switchback.ledger.ledger import Ledger
 from switchback.log import chain
 from switchback.segments import pack
 from switchback.server.ingest import limits, shard, step
+from switchback.server.ingest.tally_archiver import overdue
 from switchback.wire.batch import Dropped, encode_batch
 from switchback.wire.messages import Ack, Close, Closed, Grant, Refuse, Renew, Send
 from tests.server.clients import CLUSTER, RawClient, seals, started
@@ -87,7 +88,7 @@ async def test_late_answers_leave_the_ledger_and_a_retry_still_gets_them(monkeyp
 
 
 @simulated
-async def test_blocks_that_one_node_held_up_seal_in_steps_and_hold_back_the_others(monkeypatch):
+async def test_blocks_that_one_node_held_up_seal_in_steps_and_do_not_fill_the_memory(monkeypatch):
     monkeypatch.setattr(limits, "STEP_SEALS", 3)
     monkeypatch.setattr(limits, "OPEN_SUMMARIES", 5)
     world = await started()
@@ -95,7 +96,11 @@ async def test_blocks_that_one_node_held_up_seal_in_steps_and_hold_back_the_othe
     dead.socket.abort()
     await create(world, blocks=20, missing_after_us=30 * SECOND_US)
     await asyncio.sleep(25)
-    assert 6 <= sum(bool(tally.metrics) for tally in ledger_of(world).tallies()) <= 7
+    ledger_of(world).tallies()
+    await asyncio.sleep(2)
+    assert sum(bool(tally.metrics) for tally in overdue(ledger_of(world).state)) <= 5
+    assert any(tally.archived for tally in ledger_of(world).tallies())
+    assert await live.process.spawn(live.stream.flush(1))
     all_seals = await sealed(world, 20)
     assert max(sum(other.sealed_us == seal.sealed_us for other in all_seals) for seal in all_seals) == 3
     assert {gap.stream for seal in all_seals for gap in seal.missing} == {dead.stream}
@@ -104,12 +109,13 @@ async def test_blocks_that_one_node_held_up_seal_in_steps_and_hold_back_the_othe
 
 @simulated
 async def test_the_time_for_which_a_node_was_held_back_is_not_its_silence(monkeypatch):
-    monkeypatch.setattr(limits, "OPEN_SUMMARIES", 5)
     world = await started()
     dead, live = await RawClient.join(world), world.node(CLUSTER)
     dead.socket.abort()
     await create(world, blocks=40, missing_after_us=100 * SECOND_US)
-    await asyncio.sleep(60)
+    await asyncio.sleep(12)
+    monkeypatch.setattr(limits, "MOST_PACKED_BYTES", 0)  # As if the archive took nothing.
+    await asyncio.sleep(48)
     live.crash()
     await restart(world)
     state = ledger_of(world).state

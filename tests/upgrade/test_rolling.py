@@ -12,12 +12,14 @@ from msgspec.structs import replace
 
 from switchback.api.credentials import token_hash
 from switchback.schedule.experiment import Metric, parts_over_time
+from switchback.schedule.pauses import Pause
 from switchback.server.catalog.credentials import TEAM_FORMAT, Credential
 from switchback.server.ingest.owned_shards import OwnedShards
 from switchback.server.placement.formats import UNABLE_FOR_US
 from switchback.server.placement.heartbeat_loop import HeartbeatLoop
 from tests.server.clients import started
 from tests.server.test_placement import CLUSTERS, assignment, create, holders
+from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
 
 SOME = CLUSTERS[:12]
@@ -188,3 +190,23 @@ async def test_nothing_that_format_6_lacks_is_dealt_or_stored_until_the_upgrade_
     records = releases.world.install.machines["s1"].server.core.catalog.records
     assert ["error" in records[name].experiment.metrics for name in ("c1", "c2")] == [False, True]
     assert {*assignment(releases.world).readers} == watching() == {"s1", "s2", "s3"}
+
+
+@simulated
+async def test_nothing_that_0_8_0_knows_is_refused_or_left_out_during_an_upgrade(releases):
+    releases.formats = {"reads_format": 7, "writes_format": 7}
+    await releases.start()
+    await releases.restart("s1", "s2")
+    assert await releases.serving() == {"s3"}
+    server = releases.world.install.machines["s1"].server
+    catalog, team = server.core.catalog, Credential(format=TEAM_FORMAT, sha256=token_hash("t"), role="reader")
+
+    async def use():
+        await catalog.create(releases.world.experiment("new", SOME, block_us=10_000_000, blocks=100))
+        await catalog.change_credentials(lambda _: [replace(team, clusters=("a-*",))])
+        paused = await catalog.pause("new", Pause(id="p", from_us=true_us()))
+        return paused, await catalog.resume("new")
+
+    paused, resumed = await server.process.spawn(use())
+    assert "error" in paused.experiment.metrics
+    assert paused.pauses[0].until_us is None and resumed.pauses[0].until_us

@@ -26,6 +26,7 @@ SMALL_LIMITS: list[tuple[Any, str, float]] = [
     (limits, "STEP_OPENS", 8),
     (limits, "STEP_SEAL_BYTES", 4 << 10),
     (limits, "OPEN_SUMMARIES", 12),
+    (limits, "MOST_PACKED_BYTES", 3 << 10),
     (limits, "ARCHIVE_MARKS", 8),
     (limits, "ARCHIVE_ANSWERS_BYTES", 2 << 10),
     (limits, "ANSWER_PAGE_BYTES", 8 << 10),

@@ -12,7 +12,7 @@ The rules:
 same reason, a log keeps the rules of an older format until its `Upgrade` record: see `ledger.migration`.
 """
 
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from copy import copy
 from math import inf
 from typing import Literal
@@ -20,7 +20,7 @@ from typing import Literal
 import msgspec
 
 from switchback.errors import FormatError
-from switchback.ledger import appliers, calls, deaths, gaps, late_answers, sealing, sources
+from switchback.ledger import appliers, calls, deaths, gaps, late_answers, packed_tallies, sealing, sources
 from switchback.ledger.columns import Run, runs_of, shift_of
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark, answer_bytes
 from switchback.ledger.fold import Kinds, RunningTotals
@@ -48,6 +48,9 @@ from switchback.ledger.records import (
     Sealed,
     Split,
     Step,
+    TallyArchived,
+    TallyPacked,
+    TallyRecalled,
     Totalled,
     TotalsReported,
     Unlist,
@@ -77,7 +80,8 @@ class Ledger:
         self.state = state
         self.late_bytes = sum(answer_bytes(answer) for answers in state.late.values() for answer in answers)
         self.last_read: dict[str, set[str]] = {}
-        """For `status`: by experiment, the metrics that had a value in the last block that it closed."""
+        """For `status`: by experiment, the metrics that had a value in the last block that it closed.
+        Those of the blocks that it has packed since are added."""
         self._visits_bytes = 0
         self.greeted: dict[str, int] = {}
         """How often each stream has registered since its last batch, or since the shard last resumed."""
@@ -155,6 +159,12 @@ class Ledger:
                 self.state.roster.hear_clone(record.stream, record.place, self.state.at_us)
             case Withdraw():
                 withdraw(self.tally(record.experiment, record.block), record)
+            case TallyPacked():
+                self._pack(self.tally(record.experiment, record.block))
+            case TallyArchived():
+                packed_tallies.note_archived(self._open_tally(record.experiment, record.block), record)
+            case TallyRecalled():
+                packed_tallies.recall(self._open_tally(record.experiment, record.block), record)
             case Upgrade():
                 self._upgrade(record)
             case Unlist():
@@ -254,12 +264,30 @@ class Ledger:
         return self.state.tallies
 
     def tally(self, experiment: str, block: int) -> Tally:
-        """An open block's, with every measurement so far."""
-        for tally in self.state.tallies:
-            if (tally.plan.experiment, tally.plan.block) == (experiment, block):
+        """An open block's, with every measurement so far that is not packed."""
+        return self.updated(self._open_tally(experiment, block))
+
+    def updated(self, tally: Tally) -> Tally:
+        """The same, for a caller that has found it among the state's."""
+        self._untallied.give_to(tally)
+        return tally
+
+    def update(self, tallies: Iterable[Tally]) -> None:
+        """The same for many, of which few have new rows."""
+        earliest_us = self._untallied.earliest_us()
+        for tally in tallies:
+            if tally.plan.end_us > earliest_us:
                 self._untallied.give_to(tally)
+
+    def _open_tally(self, experiment: str, block: int) -> Tally:
+        for tally in self.state.tallies:
+            if tally.plan.block == block and tally.plan.experiment == experiment:
                 return tally
         raise KeyError(f"block {block} of {experiment} is not open")
+
+    def _pack(self, tally: Tally) -> None:
+        self.last_read.setdefault(tally.plan.experiment, set()).update(tally.read_metrics())
+        packed_tallies.pack(tally)
 
     def running_totals(self) -> RunningTotals:
         """Of what this object has taken for open blocks, whatever the stamp. No checkpoint holds them."""
@@ -286,6 +314,7 @@ class Ledger:
         """Whatever comes for the block after this is late."""
         state = self.state
         tally = self.tally(experiment, block)
+        assert not (tally.packed or tally.archived), "a block is recalled before it closes"
         state.tallies.remove(tally)
         plan = tally.plan
         members, missing = state.roster.roll_call(plan)

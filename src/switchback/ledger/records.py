@@ -178,6 +178,30 @@ class Lost(_Record, frozen=True, tag=20):
     end_block: int
 
 
+class TallyPacked(_Record, frozen=True, tag=21):
+    """See `ledger.packed_tallies` for this and the next two."""
+
+    experiment: str
+    block: int
+
+
+class TallyArchived(_Record, frozen=True, tag=22):
+    experiment: str
+    block: int
+    count: int
+    """How many of its oldest packed tallies leave the ledger."""
+    page: bytes
+
+
+class TallyRecalled(_Record, frozen=True, tag=23):
+    """The block closes in the same step."""
+
+    experiment: str
+    block: int
+    packed: bytes
+    """All that the archive had of it, if anything."""
+
+
 class Totalled(_Record, frozen=True, tag=30):
     """What this step's batches had outside every block. Those with nothing else are logged with no rows."""
 
@@ -210,6 +234,9 @@ Record = (
     | CloneCutOff
     | CloneHeard
     | Lost
+    | TallyPacked
+    | TallyArchived
+    | TallyRecalled
     | Totalled
     | TotalsReported
 )

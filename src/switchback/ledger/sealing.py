@@ -33,7 +33,6 @@ from switchback.ledger.roster import RosterEntry
 from switchback.ledger.shards import FIRST
 from switchback.ledger.state import State
 from switchback.schedule.experiment import DEFAULT_MISSING_AFTER_US, Experiment
-from switchback.schedule.implied import IMPLIED
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.versions import ExperimentRecord
 from switchback.timing import (
@@ -137,21 +136,6 @@ def gone(
     for stream in state.roster.silent_since(state.worked_us - silence_us - blind_us):
         if state.worked_us - left_worked_us.get(stream, -lease_us) >= lease_us:
             yield stream
-
-
-def open_until_us(state: State, summaries: int) -> int | None:
-    """The end of the block at which the open blocks come to that many metrics. None if they do not.
-
-    An implied guardrail takes no room while no open block has it.
-    """
-    plans = state.open_plans()
-    if sum([plan.summaries() if plan.labels else len(plan.metrics) for plan in plans]) <= summaries:
-        return None
-    absent = [name for name in IMPLIED if not any(name in tally.metrics for tally in state.tallies)]
-    for tally in sorted(state.tallies, key=lambda tally: tally.plan.end_us):
-        if (summaries := summaries - tally.plan.summaries(without=absent)) < 0:
-            return tally.plan.end_us
-    return None
 
 
 def next_step_us(state: State, transit_us: int) -> int | None:

@@ -193,6 +193,9 @@ class Tally(msgspec.Struct, array_like=True):
     unlisted_clients: int = 0
     vanished: Vanished | None = None
     central: int = 0
+    packed: tuple[bytes, ...] = ()
+    archived: bytes | None = None
+    """See `ledger.packed_tallies` for these."""
 
     def add_clients(self, names: Iterable[str]) -> None:
         listed = self.clients
@@ -244,7 +247,7 @@ class Tally(msgspec.Struct, array_like=True):
         self.driven = None if known is None or settings is None else tuple(sorted({*known, *settings}))
 
     def absorb(self, other: "Tally") -> None:
-        """Add another shard's tally of the same block."""
+        """Add another tally of the same block, such as another shard's."""
         self.versions |= other.versions
         self.unlisted += other.unlisted
         self.confirmed = list(map(add, self.confirmed, other.confirmed))

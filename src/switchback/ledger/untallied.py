@@ -16,6 +16,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import chain
+from math import inf
 
 from switchback.ledger.columns import Asked, Run
 from switchback.ledger.fold import (
@@ -136,6 +137,10 @@ class Untallied:
             self._fold.drain()
             self._unrecorded.clear()
         self._listed, self._taken = _Listed(), {}
+
+    def earliest_us(self) -> float:
+        """No tally lacks a row from before then."""
+        return min((each.first_us for each in chain(self._listed.entries, self._fold.held)), default=inf)
 
     def running_totals(self) -> RunningTotals:
         if self._totals is None:

@@ -1,4 +1,4 @@
-"""A shard's old dedupe marks and late answers, in pages in kept packs.
+"""A shard's old dedupe marks, late answers and the tallies of blocks that wait, in pages in kept packs.
 
 Marks form a tree. A page holds the marks that reached it last, and has a child for each next digit of a
 stream's id. A page that overflows hands all of its marks down. So the first mark on the way from the root
@@ -7,17 +7,21 @@ is the newest, and a million streams cost a search about three reads.
 Late answers form a chain. Each stream's entry also points to its entry before, so a search for one stream
 skips the pages that lack it.
 
+Each block's packed tallies form a chain of their own.
+
 Pages never change. A pointer is an encoded `Ref`, which the ledger keeps without knowing what it means.
 """
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator, Collection, Iterable, Mapping
+from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
+from functools import partial
 
 import msgspec
 
 from switchback import formats
 from switchback.ledger.dedupe import ArchivedAnswers, DedupeMark
+from switchback.log.parts import get_whole, put_whole
 from switchback.segments.store import Ref, SegmentStore
 from switchback.wire.frames import decode
 from switchback.wire.messages import LateAnswer
@@ -42,11 +46,18 @@ class AnswerPage(msgspec.Struct, frozen=True, array_like=True):
     streams: dict[str, msgspec.Raw]
 
 
+class TallyPage(msgspec.Struct, frozen=True, array_like=True):
+    format: formats.TallyPage
+    previous: bytes | None
+    packed: tuple[bytes, ...]
+
+
 _refs = msgspec.msgpack.Decoder(Ref)
 _mark_pages = msgspec.msgpack.Decoder(MarkPage)
 _marks = msgspec.msgpack.Decoder(DedupeMark)
 _answer_pages = msgspec.msgpack.Decoder(AnswerPage)
 _stream_answers = msgspec.msgpack.Decoder(StreamAnswers)
+_tally_pages = msgspec.msgpack.Decoder(TallyPage)
 
 
 async def find_marks(
@@ -95,6 +106,20 @@ async def find_answers(
             if answer.seq >= from_seq:
                 yield answer
         newest = entry.earlier
+
+
+async def add_tallies(store: SegmentStore, pages: Sequence[TallyPage]) -> list[bytes]:
+    """Return a pointer to each, once all are synced."""
+    refs = await put_whole(partial(store.put, "kept"), [msgspec.msgpack.encode(page) for page in pages])
+    return [msgspec.msgpack.encode(ref) for ref in refs]
+
+
+async def tally_pages(store: SegmentStore, pointer: bytes | None) -> AsyncIterator[TallyPage]:
+    """One block's, newest first."""
+    while pointer is not None:
+        data = await get_whole(store, decode(_refs, pointer, "pointer"))
+        yield (page := decode(_tally_pages, data, "page of tallies"))
+        pointer = page.previous
 
 
 async def read_every_page(

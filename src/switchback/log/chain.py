@@ -32,7 +32,16 @@ from switchback.ledger.late import SealedTime
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.merge import SealPart
 from switchback.ledger.migration import migrated, ready_for, stored_ledger
-from switchback.ledger.records import Dropped, Open, PartClosed, PartMerged, Sealed, Step, Withdraw
+from switchback.ledger.records import (
+    Dropped,
+    Open,
+    PartClosed,
+    PartMerged,
+    Sealed,
+    Step,
+    TallyRecalled,
+    Withdraw,
+)
 from switchback.ledger.rewind import UNNOTICED_US
 from switchback.ledger.seal import Report, Seal
 from switchback.ledger.shards import FIRST, cluster_of, shard_name, start_of
@@ -411,8 +420,10 @@ class LogWriter:
         """Learn what the next step must follow. Returns the steps since the checkpoint."""
         tail = await read_tail(store, self.head)
         self._chapter = [ref for ref, _ in tail]
-        withdrawing = (ref for ref, step in tail if any(isinstance(each, Withdraw) for each in step.records))
-        self._in_parts = [ref for ref in withdrawing if parts_in(await store.get(ref))]
+        large = (
+            ref for ref, step in tail if any(isinstance(r, Withdraw | TallyRecalled) for r in step.records)
+        )
+        self._in_parts = [ref for ref in large if parts_in(await store.get(ref))]
         if self.head.checkpoint:
             before = await read_chapter(store, self.head.checkpoint)
             self._chapter_at_us, self._repeated = before.at_us, before.repeated

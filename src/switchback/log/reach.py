@@ -6,8 +6,8 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from switchback.errors import UnavailableError
-from switchback.ledger.records import AnswersArchived, MarksArchived, Step
-from switchback.log.archive import read_every_page
+from switchback.ledger.records import AnswersArchived, MarksArchived, Step, TallyArchived, TallyRecalled
+from switchback.log.archive import read_every_page, tally_pages
 from switchback.log.chain import (
     CHAPTER_SEGMENTS,
     Head,
@@ -87,18 +87,32 @@ async def tail_past_lost_chapter(store: SegmentStore, head: Head) -> list[tuple[
 
 
 async def read_archive(store: SegmentStore, head: Head, known: Archive = (None, None)) -> None:
-    await read_every_page(store, *await archive_of(store, head), *known)
+    archive, tallies = await _pointers_of(store, head)
+    await read_every_page(store, *archive, *known)
+    for pointer in tallies:
+        async for _ in tally_pages(store, pointer):
+            pass
 
 
 async def archive_of(store: SegmentStore, head: Head) -> Archive:
+    return (await _pointers_of(store, head))[0]
+
+
+async def _pointers_of(store: SegmentStore, head: Head) -> tuple[Archive, list[bytes]]:
+    """The second are those of open blocks."""
     # In the order of a replay, which then meets the same lost link.
     tail = await tail_past_lost_chapter(store, head) or await read_tail(store, head)
     state = (await read_ledger(store, "", head.checkpoint)).state
     marks, answers = state.archived_marks, state.archived_answers
+    tallies = {each.plan.place: each.archived for each in state.tallies if each.archived}
     for _, step in tail:
         for record in step.records:
             if isinstance(record, MarksArchived):
                 marks = record.root
             elif isinstance(record, AnswersArchived):
                 answers = record.page
-    return marks, answers
+            elif isinstance(record, TallyArchived):
+                tallies[record.experiment, record.block] = record.page
+            elif isinstance(record, TallyRecalled):
+                tallies.pop((record.experiment, record.block), None)
+    return (marks, answers), list(tallies.values())

@@ -49,10 +49,9 @@ class BlockPlan(msgspec.Struct, frozen=True, array_like=True):
         """Shards know a block by this. Releases may plan it with other companions of its metrics."""
         return self.experiment, self.block
 
-    def summaries(self, without: Sequence[str] = ()) -> int:
-        """The most that its seal can hold, if those metrics are never recorded."""
-        metrics = len(self.metrics) - sum(name in self.metrics for name in without)
-        return metrics * (1 + sum(1 + len(values) for _, values in self.labels))
+    def summaries(self) -> int:
+        """The most that its seal can hold."""
+        return len(self.metrics) * (1 + sum(1 + len(values) for _, values in self.labels))
 
     def label_keys(self, columns: Sequence[str]) -> Iterator[tuple[str, str]]:
         """For a group with these columns: each metric, with each tally by label that it also goes into."""

@@ -104,6 +104,8 @@ class Send(Message, frozen=True, tag=3):
     """The batch's own counts only up to this, since the clock that gave it may have been ahead."""
     only_for: Annotated[tuple[Name, ...], msgspec.Meta(max_length=MAX_EXPERIMENTS)] = ()
     """The experiments that `clock_in_doubt` holds for. Empty means all."""
+    is_closing: bool = False
+    """Its stream has ended, and its process may not stay long. A shard that is far behind takes it sooner."""
 
 
 class Renew(Message, frozen=True, tag=4):

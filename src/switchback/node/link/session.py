@@ -310,6 +310,7 @@ class Session:
                         can_wait,
                         most_us,
                         terms.only_for,
+                        spool.progress.ended,
                     )
                 )
             elif entry:

@@ -21,7 +21,6 @@ import msgspec
 
 from switchback.clock import Interval
 from switchback.errors import FormatError, InputError, NotFoundError, UnavailableError
-from switchback.ledger.seal import LATEST_FORMAT
 from switchback.metadata import audit_trail
 from switchback.metadata.checksums import DAMAGED
 from switchback.metadata.store import MAX_OPERATIONS, Expected, MetaStore, Outcome
@@ -64,7 +63,7 @@ from switchback.server.catalog.restore_state import (
     rollback_in,
 )
 from switchback.server.catalog.scope import Scope
-from switchback.server.placement.formats import formats_needed, holding_back
+from switchback.server.placement.formats import FORMAT_OF_0_8, formats_needed, holding_back
 from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
 from switchback.wire.limits import MAX_EXPERIMENTS_BEFORE
 from switchback.wire.messages import ExperimentGrant
@@ -618,7 +617,7 @@ class Catalog:
         for field, format in formats_needed(experiment).items():
             await self._check_upgraded(field, "an earlier release cannot read it", format)
 
-    async def _check_upgraded(self, field: str, why: str, format: int = LATEST_FORMAT) -> None:
+    async def _check_upgraded(self, field: str, why: str, format: int = FORMAT_OF_0_8) -> None:
         if earlier := await self._of_earlier_releases(format):
             raise _upgrade_first(field, why, earlier)
 
@@ -640,7 +639,7 @@ class Catalog:
         experiment = with_implied(experiment, stored) if is_upgraded else without_implied(experiment)
         return _laid_out(experiment, stored, is_upgraded)
 
-    async def _of_earlier_releases(self, format: int = LATEST_FORMAT) -> Sequence[str]:
+    async def _of_earlier_releases(self, format: int = FORMAT_OF_0_8) -> Sequence[str]:
         entries = (await self._meta.transact(read=[SERVERS])).entries.values()
         return holding_back([decode_heartbeat(each.value) for each in entries], format)
 

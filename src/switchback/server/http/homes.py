@@ -7,7 +7,6 @@ from aiohttp import web
 
 from switchback.api.homes import Home, HomesView
 from switchback.errors import InputError
-from switchback.ledger.seal import LATEST_FORMAT
 from switchback.ledger.shards import cluster_of
 from switchback.metadata import audit_trail
 from switchback.metadata.store import MetaStore
@@ -16,7 +15,7 @@ from switchback.server.catalog.scope import check_patterns
 from switchback.server.http.base import caller
 from switchback.server.http.routes import get, post
 from switchback.server.placement.assignment import Assignment
-from switchback.server.placement.formats import holding_back
+from switchback.server.placement.formats import FORMAT_OF_0_8, holding_back
 from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
 from switchback.server.placement.homes import HOMES, Homes, homes_in
 from switchback.server.placement.membership import Membership
@@ -43,7 +42,7 @@ def routes(catalog: Catalog, meta: MetaStore, membership: Membership, in_bucket:
         beats = [
             decode_heartbeat(each.value) for each in (await meta.transact(read=[SERVERS])).entries.values()
         ]
-        if body.homes and (earlier := holding_back(beats, LATEST_FORMAT)):
+        if body.homes and (earlier := holding_back(beats, FORMAT_OF_0_8)):
             raise InputError(f"An earlier release knows no homes. Finish upgrading {listed(earlier)} first.")
         detail = " ".join(f"{region}={','.join(its)}" for region, its in body.homes.items()) or "off"
         act = audit_trail.Act(catalog.known_now().high_us, caller(request).id, "homes", "", detail[:1000])

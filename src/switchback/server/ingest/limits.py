@@ -1,6 +1,6 @@
 """The bounds on a shard's steps, memory and answers, and how they relate to the hard limits below them.
 
-A step fits in one segment, but for a large withdrawal. That, a checkpoint or reports may span several.
+A step fits in one segment, but for a large withdrawal or recall. That, a checkpoint or reports may take more.
 """
 
 from switchback.ledger.roster import MAX_GONE, MAX_SPANS_IN_SEAL
@@ -22,7 +22,9 @@ STEP_SEALS = 64
 STEP_SEAL_BYTES = 1 << 20
 """A step makes no more seals once those that it has, with their withdrawals, come to this."""
 OPEN_SUMMARIES = 8192
-"""Blocks times metrics. A stream that is further ahead of the oldest unsealed block waits in its spool."""
+"""Blocks times metrics, of the overdue blocks that are in memory. The rest move to the archive."""
+MOST_PACKED_BYTES = 4 << 20
+"""With more than this on its way there, a shard takes no batches until the archive has it."""
 
 SPLIT_STREAMS = 4096
 SPLIT_VALUES_PER_S = 20_000_000
@@ -71,7 +73,6 @@ assert PAGE_MARKS * _MARK_BYTES < MAX_SEGMENT_BYTES
 assert ANSWER_PAGE_BYTES * (1 + _MARK_BYTES // 24) + _ANSWER_BYTES < MAX_SEGMENT_BYTES
 assert ARCHIVE_ANSWERS_BYTES <= ANSWER_PAGE_BYTES <= MOST_ANSWERS_BYTES
 assert ARCHIVE_MARKS <= MOST_MARKS_AT_ONCE
-# An Ack fits in a frame, a step can take all that one sender has in flight, and one block is never too many.
+# An Ack fits in a frame, and a step can take all that one sender has in flight.
 assert TURN_ANSWERS_BYTES + _ANSWER_BYTES < ACK_ANSWERS_BYTES < MAX_FRAME_BYTES - _ANSWER_BYTES
 assert MOST_BYTES <= BUDGET_BYTES
-assert MAX_METRICS < OPEN_SUMMARIES

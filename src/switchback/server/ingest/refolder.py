@@ -10,13 +10,13 @@ If a block's raw data has expired, what was in doubt cannot be told from the res
 import asyncio
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.long_requests import lengthened
 from switchback.ledger.records import Deliver, Open, Withdraw
-from switchback.ledger.refold import Refold, doubt_edges_us, everything, slices_reached
+from switchback.ledger.refold import Refold, doubt_edges_us, slices_reached
 from switchback.ledger.seal import UnconfirmedSpan
 from switchback.log.chain import Head, read_since
 from switchback.log.expiry import whole_since_us
@@ -26,6 +26,7 @@ from switchback.segments.store import SegmentStore
 from switchback.server.ingest.errands import Errand, ErrandList, Stores, drop
 
 _BLOCKS_AT_ONCE = 64
+Doubted = Withdraw | Literal["everything"] | None
 DoubtsOf = Callable[[BlockPlan], tuple[UnconfirmedSpan, ...]]
 
 
@@ -52,8 +53,8 @@ class Refolder:
 
     def ready(
         self, ledger: Ledger, head: Head, due: Iterable[BlockPlan], doubts_of: DoubtsOf | None = None
-    ) -> Iterator[tuple[BlockPlan, Withdraw | None]]:
-        """Those of `due` that can seal now, each with the record to apply first. Work starts on the rest.
+    ) -> Iterator[tuple[BlockPlan, Doubted]]:
+        """Those of `due` that can seal now, each with what to withdraw first. Work starts on the rest.
 
         `doubts_of` is for a shard that does not know its cluster's caches itself.
         """
@@ -65,7 +66,7 @@ class Refolder:
         stuck: set[str] = set()
         unanswered = []
         for plan in due:
-            taken = None
+            taken: Doubted = None
             if doubts := (doubts_of or ledger.doubts)(plan):
                 tally = ledger.tally(plan.experiment, plan.block)
                 doubts = lengthened(doubts, tally)
@@ -75,7 +76,7 @@ class Refolder:
                     and plan.start_us < self._whole_since_us
                     and question not in self._answers
                 ):
-                    taken = everything(tally)
+                    taken = "everything"
                 elif question.confirmed and (taken := self._answers.get(question)) is None:
                     stuck.add(plan.experiment)
                     unanswered.append(question)

@@ -1,7 +1,7 @@
 """Who is sending to a shard, and what each has sent that no step has taken yet. There are no sockets here."""
 
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 from switchback.server.flow_control import BASE_BYTES, weight_bytes
 from switchback.server.ingest.traffic import Meter
@@ -75,7 +75,7 @@ class Senders:
         self._pending: dict[Sender, None] = {}
         """Those with messages, in the order of their turns."""
         self._parked: dict[Sender, None] = {}
-        """Their next messages wait for the archive, or for older blocks to seal."""
+        """Their next messages wait for the archive, or for older batches to be taken."""
 
     @property
     def pending(self) -> int:
@@ -134,15 +134,18 @@ class Senders:
     def unpark(self) -> None:
         self._pending, self._parked = self._parked | self._pending, {}
 
-    def turns(self) -> Iterator[Sender]:
-        """Each pending sender, once. Give one that has messages left to `requeue` or `park`."""
-        for sender in list(self._pending):
-            del self._pending[sender]
-            yield sender
+    def in_turn(self) -> list[Sender]:
+        """The pending senders. Each stays so until it is given to `end_turn` or `park`."""
+        return list(self._pending)
 
-    def requeue(self, sender: Sender) -> None:
-        self._pending[sender] = None
+    def end_turn(self, sender: Sender) -> None:
+        """If it has messages left, it goes to the back."""
+        del self._pending[sender]
+        if sender.inbox:
+            self._pending[sender] = None
 
     def park(self, sender: Sender, worked_us: int) -> None:
-        self._parked[sender] = None
-        sender.note_parked(worked_us)
+        del self._pending[sender]
+        if sender.inbox:
+            self._parked[sender] = None
+            sender.note_parked(worked_us)

@@ -17,6 +17,7 @@ from switchback.clock import SECOND_US
 from switchback.ledger import lost, rewind, sealing
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Join, Mark, Open, Resume, Rewind, Split, Step, Unlist, Upgrade
+from switchback.ledger.refold import everything
 from switchback.ledger.seal import LATEST_FORMAT, Report, Seal
 from switchback.ledger.sources import away_from_us, uncounted_from_us
 from switchback.ledger.split import upper_half
@@ -42,16 +43,18 @@ from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.siblings import Siblings
 from switchback.server.ingest.splitting import Splitting
 from switchback.server.ingest.step import Answer, StepBuilder
+from switchback.server.ingest.tally_archiver import TallyArchiver, is_far_behind, overdue
+from switchback.server.ingest.turns import take_turns
 from switchback.spans import union
 from switchback.wire.limits import MAX_STREAMS
 from switchback.wire.messages import Grant, Refuse, Send
 from switchback.wire.vouch import CacheQuestion
 
-ROUND_STEPS = 10
-"""However far behind a shard is, every sender is answered within this many steps."""
 _UPKEEP_EVERY_US = 10 * SECOND_US
 _TRANSIT_US = 200_000
 """For a report to get here once it is cut."""
+_PACK_EVERY_BYTES = 2 << 20
+"""Of work, so that one long step cannot fill the memory with tallies."""
 _MARKED_GONE = Refuse("unavailable", "the stream was marked gone, and must register again")
 
 log = logging.getLogger(__name__)
@@ -107,6 +110,7 @@ class Shard:
         self._errands = ErrandList()
         self._refolder = Refolder(self._errands)
         self._archiver = Archiver(self._errands)
+        self._tally_archiver = TallyArchiver(self._errands)
         self._siblings = Siblings(log, self._errands)
         self._rollback = RollbackCheck(ledger, self.log, catalog, self._errands, server_token)
         self._splitting = Splitting()
@@ -273,10 +277,10 @@ class Shard:
             lease_us = max((each.lease_us for each in self._experiments()), default=0)
             for cut_off in self._clones.records(state, lease_us):
                 step.apply(cut_off)
-        turn_bytes = ROUND_STEPS * budget_bytes / max(1, self._senders.weigh())
+        weights = self._senders.weigh()
         waiting = ((each.queued_bytes, each.weight) for each in self._senders.waiting())
         share_bytes = fair_share_bytes(waiting, budget_bytes)
-        cost_bytes = self._take_messages(step, budget_bytes, turn_bytes)
+        cost_bytes, has_passed_over = self._take_messages(step, budget_bytes, weights)
         self._hear_parked(step)
         step.add_totals()
         if step.totals:
@@ -287,7 +291,7 @@ class Shard:
             self._upkeep_worked_us = state.worked_us
             self._mark_gone(step)
             must_log = len(state.roster.silent_since(state.worked_us - _UPKEEP_EVERY_US)) > 0
-        unfinished = self._seal(step) or self._senders.pending > 0
+        unfinished = self._seal(step) or self._senders.pending > 0 or has_passed_over
         must_log |= self._ready_blocks != self.log.head.ready
         return self._ready(step, state_before, unfinished, marked, acts, cost_bytes, share_bytes, must_log)
 
@@ -313,7 +317,7 @@ class Shard:
         if self._resumed or (at := self._splitting.where(state)) is None:
             return None
         log.info("splitting the shard of %s at %s", self.log.shard, at, extra={"cluster": self.cluster})
-        for each in self._refolder, self._archiver, self._siblings:
+        for each in self._refolder, self._archiver, self._tally_archiver, self._siblings:
             each.stop()  # What they are reading and storing is of the whole range.
         self._splitting = Splitting()
         upper = upper_half(ledger, at)
@@ -341,10 +345,9 @@ class Shard:
         if state_before and ledger.owes_upgrade:
             step.apply(Upgrade(LATEST_FORMAT))
         self._senders.unpark()
-        for sender in self._senders.turns():
+        for sender in self._senders.in_turn():
             step.greet_again(sender)
-            if sender.inbox:
-                self._senders.park(sender, ledger.state.worked_us)
+            self._senders.park(sender, ledger.state.worked_us)
         if not (may_log and writer.head.tail and self.plans_due(ledger.state.at_us) == []):
             return self._ready(step, state_before, kind="kept")
         at_once = [msgspec.structs.replace(mark, holds=False) for mark in marks]  # No wait would ever end.
@@ -389,35 +392,36 @@ class Shard:
             next_step_us=sealing.next_step_us(state, _TRANSIT_US) if kind == "raw" else None,
         )
 
-    def _take_messages(self, step: StepBuilder, budget_bytes: int, turn_bytes: float) -> int:
-        """From each sender in the order of their coming. Batches taken together share one answer."""
+    def _take_messages(self, step: StepBuilder, budget_bytes: int, weights: float) -> tuple[int, bool]:
+        """As `take_turns` does. Batches taken together share one answer."""
         ledger, senders = self.ledger, self._senders
         senders.unpark()
         streams = ledger.state.roster.streams
         if len(streams) + senders.pending > MAX_STREAMS and ledger.state.roster.closed_in_order():
             step.apply(Unlist())
-        until_us = sealing.open_until_us(ledger.state, limits.OPEN_SUMMARIES)
+        packed_at_bytes = ledger.work_bytes
 
         def take(sender: Sender) -> int | None:
-            if isinstance(sender.inbox[0], Send):
-                stream = streams.get(sender.hello.stream) if until_us else None
-                too_far_ahead = until_us and stream and stream.watermark_us >= until_us
-                if too_far_ahead or ledger.late_bytes >= limits.MOST_ANSWERS_BYTES:
-                    return None
-            return step.take(sender)
+            nonlocal packed_at_bytes
+            if ledger.work_bytes - packed_at_bytes >= _PACK_EVERY_BYTES:
+                packed_at_bytes = self._pack_tallies(step)
+            waits_for_archive = (
+                ledger.late_bytes >= limits.MOST_ANSWERS_BYTES
+                or self._tally_archiver.packed_bytes >= limits.MOST_PACKED_BYTES
+            )
+            return None if waits_for_archive and isinstance(sender.inbox[0], Send) else step.take(sender)
 
-        cost_bytes = 0
-        for sender in senders.turns():
-            until_bytes = min(cost_bytes + 1 + turn_bytes * sender.weight, budget_bytes)
-            while sender.inbox and cost_bytes < until_bytes and (work_bytes := take(sender)):
-                cost_bytes += work_bytes
-            if sender.inbox and cost_bytes < until_bytes:
-                senders.park(sender, ledger.state.worked_us)
-            elif sender.inbox:
-                senders.requeue(sender)
-            if cost_bytes >= budget_bytes:
-                break
-        return cost_bytes
+        taken = take_turns(senders, weights, ledger.state, budget_bytes, take)
+        if is_far_behind(ledger.state):  # Or else the next checkpoint would fill those blocks all at once.
+            ledger.update(overdue(ledger.state))
+        self._pack_tallies(step)
+        return taken
+
+    def _pack_tallies(self, step: StepBuilder) -> int:
+        """Return the ledger's work so far."""
+        for record in self._tally_archiver.records_due(self.ledger.state):
+            step.apply(record)
+        return self.ledger.work_bytes
 
     def _hear_parked(self, step: StepBuilder) -> None:
         """A stream is not silent while its batches are held back. The log says so, for later owners."""
@@ -501,10 +505,14 @@ class Shard:
     def _close(
         self, step: StepBuilder, plans: Iterable[BlockPlan], doubts_of: DoubtsOf | None = None
     ) -> Iterator[object]:
-        for plan, withdrawal in self._refolder.ready(self.ledger, self.log.head, plans, doubts_of):
+        ready = self._refolder.ready(self.ledger, self.log.head, plans, doubts_of)
+        for plan, doubted, recalled in self._tally_archiver.at_hand(self.ledger.state, ready):
+            if recalled:
+                step.apply(recalled)
+            withdrawal = everything(self.ledger.tally(*plan.place)) if doubted == "everything" else doubted
             if withdrawal:
                 step.apply(withdrawal)
-            yield withdrawal, step.close(plan)
+            yield recalled, withdrawal, step.close(plan)
 
 
 def _fills_step(made: Iterator[object]) -> bool:

@@ -20,13 +20,15 @@ from switchback.server.placement.heartbeat import Heartbeat
 
 UNABLE_FOR_US = 15 * SECOND_US
 """Those of an earlier release that live, and cannot work, are waited for this long. They may be starting."""
+FORMAT_OF_0_8 = 7
+"""Servers that read it know of pauses, teams, homes and implied guardrails."""
 
 
 def have_moved_on(heartbeats: Iterable[Heartbeat]) -> bool:
     return any(heartbeat.writes_format >= LATEST_FORMAT for heartbeat in heartbeats)
 
 
-def holding_back(heartbeats: Collection[Heartbeat], format: int = LATEST_FORMAT) -> list[str]:
+def holding_back(heartbeats: Collection[Heartbeat], format: int) -> list[str]:
     """The servers from before `format`, while the shards are still theirs. They must be able to read all."""
     earlier = sorted(each.name for each in heartbeats if each.reads_format < format)
     return [] if have_moved_on(heartbeats) else earlier

@@ -54,7 +54,7 @@ def watch_healths_of(shard: OwnedShard) -> Iterator[WatchHealth]:
         due = closed is not None or any(e.watermark_us >= due_us for e in state.roster.streams.values())
         read = set(closed or ()).union(*(tally.read_metrics() for tally in tallies))
         if not read.issuperset(first.metrics):  # Only then, since it tallies the latest rows apart for each.
-            read = read.union(*(ledger.tally(name, each.plan.block).read_metrics() for each in tallies))
+            read = read.union(*(ledger.updated(each).read_metrics() for each in tallies))
         if (unread := [metric for metric in first.metrics if metric not in read]) and known is None:
             groups = (group for sender in shard.senders.by_stream.values() for group in sender.meter.groups)
             columns = {column for group in groups for column in group.metrics}

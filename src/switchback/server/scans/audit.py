@@ -18,7 +18,15 @@ from switchback.errors import FormatError, UnavailableError
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.merge import SealPart, merge
 from switchback.ledger.migration import ready_for
-from switchback.ledger.records import Deliver, Open, PartClosed, Sealed, Withdraw
+from switchback.ledger.records import (
+    Deliver,
+    Open,
+    PartClosed,
+    Sealed,
+    TallyArchived,
+    TallyRecalled,
+    Withdraw,
+)
 from switchback.ledger.refold import Refold
 from switchback.ledger.seal import Seal, UnconfirmedSpan
 from switchback.ledger.shards import END, FIRST, shard_name
@@ -155,7 +163,7 @@ async def _replay(store: SegmentStore, scan: Scan, head: Head, doubts: _Doubts) 
     """One shard's parts of the scan's blocks. The first shard's come when it seals them.
 
     What the owner withdrew is ignored, and folded anew. The published `doubts` only say where to look: the
-    first shard's replay works out its own, and they are in the digest.
+    first shard's replay works out its own, and they are in the digest. Nor are archived tallies believed.
     """
     checkpoint, ledger, steps = await replay_since(store, scan, head, scan.since_us)
     blocks = set(scan.digests)
@@ -179,6 +187,12 @@ async def _replay(store: SegmentStore, scan: Scan, head: Head, doubts: _Doubts) 
                     part = _apply_closing(ledger, record)
                     if part and record.experiment == scan.record.name and record.block in blocks:
                         yield _Closed(part, step.at_us, record.digest if isinstance(record, Sealed) else "")
+                elif (
+                    isinstance(record, TallyArchived | TallyRecalled)
+                    and record.experiment == scan.record.name
+                ):
+                    if isinstance(record, TallyRecalled):  # What the replay has packed never left it.
+                        ledger.apply(msgspec.structs.replace(record, packed=b""))
                 elif not isinstance(record, Withdraw):
                     ledger.apply(record)
             except (KeyError, ValueError) as error:

@@ -1,0 +1,114 @@
+"""The owner's part in bounding the memory of blocks that wait. `ledger.packed_tallies` has the ledger's.
+
+1. Only overdue blocks are packed, so a healthy cluster packs none, however wide its experiments.
+2. When those have over `OPEN_SUMMARIES` in memory, the latest are packed, since they will seal last.
+3. What is packed is stored at once, by an errand.
+4. A block is recalled in the step that closes it, so nothing goes to and fro.
+"""
+
+import asyncio
+from collections.abc import Iterable, Iterator
+from operator import attrgetter
+from typing import TypeVar
+
+from switchback.ledger.packed_tallies import merged, summaries_in
+from switchback.ledger.records import TallyArchived, TallyPacked, TallyRecalled
+from switchback.ledger.state import State
+from switchback.ledger.tally import Tally
+from switchback.log import archive
+from switchback.log.lanes import is_overdue
+from switchback.schedule.plan import BlockPlan
+from switchback.server.ingest import limits
+from switchback.server.ingest.errands import Errand, ErrandList, Stores, drop
+
+T = TypeVar("T")
+_TALLIES = "its archived tallies"
+
+
+def overdue(state: State) -> list[Tally]:
+    at_us = state.at_us
+    return [each for each in state.tallies if each.plan.end_us < at_us and is_overdue(each.plan, at_us)]
+
+
+def is_far_behind(state: State) -> bool:
+    """Whether its overdue blocks may be too many for its memory."""
+    return sum(each.plan.summaries() for each in overdue(state)) > limits.OPEN_SUMMARIES
+
+
+class TallyArchiver:
+    def __init__(self, errands: ErrandList) -> None:
+        self.packed_bytes = 0
+        """In the ledger, and not stored yet."""
+        self._errands = errands
+        self._storing: Errand[list[tuple[Tally, TallyArchived]]] | None = None
+        self._reading: Errand[dict[bytes, bytes]] | None = None
+        self._read: dict[bytes, bytes] = {}
+        """All that the archive has of some blocks, by their pointers."""
+
+    def stop(self) -> None:
+        drop(self._storing, self._reading)
+        self._storing, self._reading, self._read = None, None, {}
+
+    def records_due(self, state: State) -> Iterator[TallyArchived | TallyPacked]:
+        """Each must be applied before the next is asked for."""
+        if self._storing and (stored := self._storing.result):
+            self._storing, still_open = None, set(map(id, state.tallies))
+            yield from (record for tally, record in stored if id(tally) in still_open)
+        held = [each for each in overdue(state) if summaries_in(each)]
+        if (summaries := sum(map(summaries_in, held))) > limits.OPEN_SUMMARIES:
+            held.sort(key=attrgetter("plan.end_us"))
+            while (
+                held and summaries > limits.OPEN_SUMMARIES * 3 // 4
+            ):  # With room to spare, for fewer writes.
+                summaries -= summaries_in(tally := held.pop())
+                yield TallyPacked(*tally.plan.place)
+        packed = [each for each in state.tallies if each.packed]
+        self.packed_bytes = sum(len(one) for each in packed for one in each.packed)
+        if packed and self._storing is None:
+            self._storing = self._errands.add(_store(packed))
+
+    def at_hand(
+        self, state: State, ready: Iterable[tuple[BlockPlan, T]]
+    ) -> Iterator[tuple[BlockPlan, T, TallyRecalled | None]]:
+        """Those of `ready` that can close now, each with the record to apply first. It reads ahead."""
+        if self._reading and (read := self._reading.result):
+            self._reading, self._read = None, read
+        away = {each.plan.place: each.archived for each in state.tallies if each.packed or each.archived}
+        stuck, wanted, summaries = set[str](), dict[bytes, BlockPlan](), 0
+        for plan, passed_on in ready:
+            page = away.get(plan.place)
+            if page and page not in self._read:
+                stuck.add(plan.experiment)
+            if plan.experiment not in stuck:
+                packed = self._read.pop(page) if page else b""
+                yield plan, passed_on, TallyRecalled(*plan.place, packed) if plan.place in away else None
+            elif page:
+                wanted[page] = plan
+                summaries += plan.summaries()
+                if len(wanted) >= limits.STEP_SEALS or summaries >= limits.OPEN_SUMMARIES:
+                    break
+        if wanted and self._reading is None:
+            self._reading = self._errands.add(Errand(_TALLIES, lambda s: _read(wanted, s), urgent=True))
+
+
+def _store(tallies: list[Tally]) -> Errand[list[tuple[Tally, TallyArchived]]]:
+    pages = [archive.TallyPage(1, each.archived, each.packed) for each in tallies]
+
+    async def store(stores: Stores) -> list[tuple[Tally, TallyArchived]]:
+        pointers = await archive.add_tallies(stores.segments, pages)
+        return [
+            (tally, TallyArchived(*tally.plan.place, len(page.packed), pointer))
+            for tally, page, pointer in zip(tallies, pages, pointers, strict=True)
+        ]
+
+    return Errand(_TALLIES, store)
+
+
+async def _read(plans: dict[bytes, BlockPlan], stores: Stores) -> dict[bytes, bytes]:
+    async def of_block(pointer: bytes) -> bytes:
+        found: list[bytes] = []
+        async for page in archive.tally_pages(stores.segments, pointer):
+            found = [merged(plans[pointer], [*found, *page.packed])]
+        return found[0]
+
+    return dict(zip(plans, await asyncio.gather(*map(of_block, plans)), strict=True))
