@@ -6,10 +6,10 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Join, Upgrade
 from switchback.ledger.seal import LATEST_FORMAT
 from switchback.wire.batch import ClientChange, Dropped, OwnSuspension
-from switchback.wire.series import SourceReport, SourceState, Vanishing
+from switchback.wire.series import NameUse, SourceReport, SourceState, Vanishing
 from switchback.wire.stamp import Arm
 from switchback.wire.vouch import CacheReport, Vouch
-from tests.ledger.driver import Driver, S, us
+from tests.ledger.driver import Driver, S, rows, stamp, us
 
 LATER = {
     "suspensions": ({}, {"suspensions": (OwnSuspension("e", 1, "x", us(30)),)}),
@@ -62,3 +62,16 @@ def test_a_doubt_in_the_guard_window_reaches_back_over_a_gauge_only_before_forma
     driver.send("a", 65, cache=CacheReport(source=SourceReport(ticks=(us(20), us(50), 15 * S))))
     driver.send("agent", 65, cache=CacheReport((Vouch("e", 1, Arm.CONTROL, us(0), us(59.998)),)))
     assert [doubt.from_us for doubt in sealed(driver).doubts] == [us(from_s)]
+
+
+@pytest.mark.parametrize("format", [7, LATEST_FORMAT])
+@pytest.mark.parametrize("field", ["names", "unrecorded_each"])
+def test_a_field_of_format_8_changes_no_seal_of_0_8_0(format, field):
+    state = SourceState(names=(NameUse("x", 1, steady=1),))
+    later = {"names": {"cache": CacheReport(source=SourceReport(state=state))}, "unrecorded_each": {field: 3}}
+    digests = set()
+    for fields in {}, later[field]:
+        usual = {"cache": CacheReport(source=SourceReport(state=SourceState())), "unrecorded": ()}
+        (driver := begun(format)).send("a", 65, rows([stamp(0)], [30]), **usual | fields)
+        digests.add(sealed(driver).digest())
+    assert len(digests) == (2 if format == LATEST_FORMAT else 1)

@@ -15,7 +15,7 @@ from switchback.wire.series import SourceReport, SourceState
 from switchback.wire.vouch import CacheAnswer, CacheReport, CacheState
 
 _FIRST_READ_IN: dict[type[Struct], dict[str, Format]] = {
-    Batch: {"suspensions": 7, "clients": 7, "unrecorded_each": 7},
+    Batch: {"suspensions": 7, "clients": 7, "unrecorded_each": 8},
     Death: {"is_inherited": 7},
     Dropped: {"node": 7},
     Group: {"long_requests": 4},
@@ -23,7 +23,7 @@ _FIRST_READ_IN: dict[type[Struct], dict[str, Format]] = {
     CacheReport: {"serving": 7},
     CacheState: {"returned_as": 6, "overwritten": 7, "rollback_us": 7},
     SourceReport: {"vanished": 7},
-    SourceState: {"lacks": 6, "central": 7, "names": 7},
+    SourceState: {"lacks": 6, "central": 7, "names": 8},
 }
 _DEFAULTS = {kind: {field.name: field.default for field in structs.fields(kind)} for kind in _FIRST_READ_IN}
 

@@ -15,8 +15,10 @@ MAX_GONE_IN_FORMAT_2 = 1024
 
 def in_its_format(seal: Seal, all_missing: Sequence[Missing]) -> Seal:
     """`all_missing` is its `missing` before that was condensed."""
+    if seal.format < 8:
+        seal = replace(seal, names=())
     if seal.format < 7:
-        seal = replace(seal, own_suspensions=0, clients=None, vanished=None, central=0, names=())
+        seal = replace(seal, own_suspensions=0, clients=None, vanished=None, central=0)
     if seal.format < 6:
         seal = replace(seal, driven=None, unasked=0)
     if seal.format < 5:

@@ -235,7 +235,8 @@ class Seal(msgspec.Struct, frozen=True, array_like=True, tag=_SEAL_TAG):
     """None if it had no relay, or only idle ones."""
     vanished: Vanished | None = None
     central: int = 0
-    """How many of its streams read a central store, whose requests have no stamps of their own."""
+    """How many of its streams read a central store, whose requests have no stamps of their own.
+    Format 7 ends here."""
     names: tuple[NameUse, ...] = ()
     """What its sources said of the names that its metrics are made of."""
 
