@@ -6,6 +6,7 @@ from switchback.agent.series.stamps import Past
 from switchback.clock import SECOND_US as S
 from switchback.node.stamper import GrantState
 from switchback.wire.messages import ExperimentGrant, GrantedRun
+from switchback.wire.stamp import Status
 
 
 def test_only_what_was_read_before_the_halt_was_undone_stays_excluded():
@@ -15,5 +16,5 @@ def test_only_what_was_read_before_the_halt_was_undone_stays_excluded():
     past.remember(GrantState((running,)), 5 * S)
     assert not past.grants["e"].halted
     for arm in 0, 1:
-        found = [past.was_suspended("e", arm, (at * S, (at + 1) * S)) for at in (1, 4, 5)]
+        found = [past.status_in("e", arm, (at * S, (at + 1) * S)) is not Status.CONFIRMED for at in (1, 4, 5)]
         assert found == [True, True, False]

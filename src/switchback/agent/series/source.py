@@ -133,6 +133,8 @@ class Source(AgentStream):
     def on_grant(self, grant: Grant) -> None:
         self._follow_set_back()
         lapsed, missed, unheard = not self.owns, self._missed(grant.experiments), self._unheard(grant)
+        self._watch_link()
+        heard_us = self._granted_us if self._may_be_cut_off else None
         self._may_be_cut_off = False
         self._unanswered.clear()
         if self._committed_seq > self._claim_seq:
@@ -150,7 +152,7 @@ class Source(AgentStream):
             self._begin(max(grant.uncounted_from_us, self._watermark_us if self._ever_owned else 0))
             self._ever_owned = True
         if now := self.now():
-            self._sources.past.remember(self.grant_state, now.middle_us)
+            self._sources.past.remember(self.grant_state, now.middle_us, heard_us)
             self._sources.peers.keep_only(self.rules.rules)
         if (missed or unheard or (self.meter and self._holds_a_block)) and not self.spool.progress.ended:
             self._report(self._watermark_us, unheard, missed, asks=False)

@@ -1,13 +1,22 @@
-"""Which rules hold at a time, and the stamps and the time of an interval's rows. No I/O, and no clock."""
+"""Which rules hold at a time, and the stamps and the time of an interval's rows. No I/O, and no clock.
+
+A stamp depends only on its own interval, and never on what holds when the samples are read:
+
+1. An interval that ends in a halt, a pause or a suspension is on control, with that status.
+2. Any other that may touch one is `mixed`. One that was heard of late may have begun at any time since the
+   servers were last heard.
+3. An agent's sources hear of it one by one. Any grant can show a stop, and only the newest can lift it.
+"""
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import msgspec
 
 from switchback.agent.series.levels import GaugePeriod, Period
 from switchback.agent.series.points import MAX_AGE_US
 from switchback.agent.series.rules import UNLISTED, Listings, Rules, rules_of
-from switchback.node.stamper import FOREVER_US, GrantState, due
+from switchback.node.stamper import FOREVER_US, GrantState
 from switchback.spans import Span
 from switchback.wire.limits import guard_us_of
 from switchback.wire.messages import ExperimentGrant, GrantedRun
@@ -19,18 +28,29 @@ def blocks_at(grant_state: GrantState, time_us: int) -> list[int]:
     return [(time_us - grant.start_us) // grant.block_us for grant in grant_state.experiments]
 
 
+class _Stop(NamedTuple):
+    status: Status
+    earliest_us: int
+    """It may have begun this early."""
+    from_us: int
+    to_us: int = FOREVER_US
+    """From when it was first seen until it was seen to have lifted."""
+
+
 class Past:
     """The blocks that an agent was lately granted. A grant drops a block before its last samples come."""
 
     def __init__(self) -> None:
         self.grants: dict[str, ExperimentGrant] = {}
-        self._suspensions: dict[tuple[str, int], list[Span]] = {}
-        """By experiment and arm, from when each was first seen until it was seen to have lifted."""
+        self._stops: dict[tuple[str, int], list[_Stop]] = {}
+        """By experiment and arm, in order."""
+        self._granted_us = 0
 
-    def was_suspended(self, name: str, arm: int, span: Span) -> bool:
-        return any(
-            from_us < span[1] and span[0] < to_us for from_us, to_us in self._suspensions.get((name, arm), ())
-        )
+    def status_in(self, name: str, arm: int, span: Span) -> Status:
+        for stop in reversed(self._stops.get((name, arm), ())):
+            if stop.earliest_us < span[1] and span[0] < stop.to_us:
+                return stop.status if stop.from_us < span[1] <= stop.to_us else Status.MIXED
+        return Status.CONFIRMED
 
     def wanted(self, grant_state: GrantState, since_us: int) -> Rules:
         """The rules of blocks that end after this time, and of coming ones, which need a first reading."""
@@ -40,38 +60,53 @@ class Past:
             runs += (run for run in grant.runs if run.first_block + len(run.arms) > first)
         return rules_of(frozenset(rule for run in runs for rule in run.rules))
 
-    def remember(self, grant_state: GrantState, now_us: int) -> None:
-        """The grant has the last word on the blocks that it reaches."""
-        granted = {grant.name: grant for grant in grant_state.experiments}
-        for name, grant in (self.grants | granted).items():
-            old, runs = self.grants.get(name, grant), grant.runs if name in granted else ()
+    def remember(self, grant_state: GrantState, now_us: int, heard_us: int | None = None) -> None:
+        """The grant has the last word on the blocks that it reaches. `heard_us` is given after a cut."""
+        granted, known = {grant.name: grant for grant in grant_state.experiments}, self.grants.copy()
+        for name, grant in (known | granted).items():
+            old, runs = known.get(name, grant), grant.runs if name in granted else ()
             first, now = (
                 (at_us - grant.start_us) // grant.block_us for at_us in (now_us - MAX_AGE_US, now_us)
             )
             earlier = _between(old.runs, first, runs[0].first_block if runs else now)
             if old.halted and not grant.halted:  # A restore was given up, and its halts with it.
-                self._suspensions |= {key: [(0, now_us)] for key in self._suspensions if key[0] == name}
+                unsure = _Stop(Status.MIXED, 0, 0, now_us)
+                self._stops |= {key: [unsure] for key in self._stops if key[0] == name}
             self.grants[name] = msgspec.structs.replace(grant, runs=_joined([*earlier, *runs]))
         self.grants = {name: grant for name, grant in self.grants.items() if grant.runs}
-        self._suspensions = {
-            (name, arm): _suspensions(
-                self._suspensions.get((name, arm), []), _is_suspended(grant, arm, now_us), now_us
+        self._granted_us = max(self._granted_us, grant_state.granted_us)
+        since_us = now_us if heard_us is None else heard_us
+        self._stops = {
+            (name, arm): _with_status(
+                self._stops.get((name, arm), []),
+                _status(grant, arm, now_us),
+                since_us if name in known else 0,
+                now_us,
+                may_lift=grant_state.granted_us == self._granted_us,
             )
             for name, grant in self.grants.items()
             for arm in range(max(len(run.settings) for run in grant.runs))
         }
 
 
-def _is_suspended(grant: ExperimentGrant, arm: int, now_us: int) -> bool:
+def _status(grant: ExperimentGrant, arm: int, now_us: int) -> Status:
+    if grant.halted:
+        return Status.HALTED
     block = (now_us - grant.start_us) // grant.block_us
-    return grant.suspended or any(arm in run.withdrawn for run in _between(grant.runs, block, block + 1))
+    is_withdrawn = any(arm in run.withdrawn for run in _between(grant.runs, block, block + 1))
+    return Status.SUSPENDED if grant.suspended or is_withdrawn else Status.CONFIRMED
 
 
-def _suspensions(spans: list[Span], is_suspended: bool, now_us: int) -> list[Span]:
-    spans = [each for each in spans if each[1] > now_us - MAX_AGE_US]
-    if spans and spans[-1][1] == FOREVER_US:
-        return spans if is_suspended else [*spans[:-1], (spans[-1][0], now_us)]
-    return [*spans, (now_us, FOREVER_US)] if is_suspended else spans
+def _with_status(
+    stops: list[_Stop], status: Status, since_us: int, now_us: int, *, may_lift: bool
+) -> list[_Stop]:
+    """`status` holds now. If it is new, it began after `since_us`."""
+    stops = [each for each in stops if each.to_us > now_us - MAX_AGE_US]
+    if stops and stops[-1].to_us == FOREVER_US:
+        if stops[-1].status is status or not may_lift:
+            return stops
+        stops[-1] = stops[-1]._replace(to_us=now_us)
+    return stops if status is Status.CONFIRMED else [*stops, _Stop(status, since_us, now_us)]
 
 
 def _between(runs: tuple[GrantedRun, ...], first: int, end: int) -> Iterator[GrantedRun]:
@@ -100,7 +135,6 @@ class Stamps:
     ) -> None:
         if grant_state.time_bounds:
             past.remember(grant_state, grant_state.time_bounds.at(monotonic_us).middle_us)
-        self._decisions, _ = due(grant_state, monotonic_us)
         self._grants, self.listings, self._past = list(past.grants.values()), listings, past
         self._rules: dict[tuple[tuple[str, int], ...], Rules] = {}
 
@@ -180,14 +214,13 @@ class Stamps:
                     time_us = start_us + run.washout_us - 1
                 else:
                     whole = False
-            now = decision.stamp if (decision := self._decisions.get(grant.name)) else None
-            arm = run.arms[block - run.first_block]
-            stamp = Stamp(grant.name, run.version, block, Arm(arm), Status.CONFIRMED)
-            if now and now.status.is_stopped:
-                stamp = msgspec.structs.replace(stamp, arm=Arm.CONTROL, status=now.status)
-            elif not whole or grant.halted or self._past.was_suspended(grant.name, arm, span):
-                stamp = msgspec.structs.replace(stamp, status=Status.MIXED)
-            stamps.append(stamp)
+            arm = Arm(run.arms[block - run.first_block])
+            status = self._past.status_in(grant.name, arm, span)
+            if status.is_stopped:
+                arm = Arm.CONTROL
+            elif not whole:
+                status = Status.MIXED
+            stamps.append(Stamp(grant.name, run.version, block, arm, status))
         return tuple(stamps), time_us
 
     def _running(self, time_us: int) -> Iterator[tuple[ExperimentGrant, int, GrantedRun]]:
