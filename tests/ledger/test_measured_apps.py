@@ -18,13 +18,13 @@ class Cluster(Driver):
         if is_read:
             self.apply(Join("store", "store", "source", us(50)))
 
-    def report(self, stream, lived, *sure, idle=(), applies=True, arm=Arm.TREATMENT):
+    def report(self, stream, lived, *sure, idle=(), applies=True, arm=Arm.TREATMENT, role="app"):
         self.at(lived[1])
         if stream not in self.seqs:
-            self.apply(Join(stream, stream, "app", us(lived[0])))
+            self.apply(Join(stream, stream, role, us(lived[0])))
         vouches = tuple(Vouch("e", 1, arm, us(a), us(b)) for a, b in sure)
         own = Serving((("e", ("pool",)),) * applies, vouches, tuple((us(a), us(b)) for a, b in idle))
-        self.send(stream, lived[1], cache=CacheReport(serving=own))
+        self.send(stream, lived[1], cache=CacheReport(node=None if applies else NodeReport(()), serving=own))
         return self
 
     def unconfirmed(self):
@@ -59,6 +59,28 @@ def test_a_deploy_costs_only_a_slow_start(sure_s, more, is_unlisted):
     if is_unlisted:
         cluster.apply(Unlist())
     assert cluster.unconfirmed() == [(60, 61), *more]
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_an_app_that_has_not_asked_for_the_arm_vouches_for_nothing(is_first):
+    cluster = Cluster()
+    for stream in "ab"[:: -1 if is_first else 1]:
+        cluster.report(stream, (50, 125), (60, 125), idle=[(0, 70)], applies=stream == "a")
+    assert cluster.unconfirmed() == [(70, 120)]
+
+
+def test_an_app_that_asks_late_was_only_idle():
+    cluster = Cluster().report("a", (50, 90), (60, 90)).report("b", (50, 90), (60, 90), applies=False)
+    assert cluster.report("a", (50, 125), (60, 125)).report("b", (50, 125), (60, 125)).unconfirmed() == []
+
+
+def test_apps_need_not_ask_for_what_only_caches_apply():
+    cluster = Cluster().report("a", (50, 125), (60, 125), role="cache")
+    assert cluster.report("b", (50, 125), (60, 125), applies=False).unconfirmed() == []
+
+
+def test_a_log_of_format_7_takes_the_word_of_an_app_that_has_not_asked():
+    assert healthy(format=7).report("b", (50, 125), (60, 125), applies=False).unconfirmed() == [(60, 61)]
 
 
 def test_nothing_is_asked_of_apps_while_none_applies_it():

@@ -279,7 +279,8 @@ pool.submit(lambda: print(node.begin().arm("eviction")))
     assert run(PRINT + CONNECT + program).stdout == "treatment treatment\n"
 
 
-def test_an_idle_child_that_is_born_on_control_has_no_thread_stream_or_call(platform):
+def test_an_idle_child_that_is_born_on_control_has_no_stream_or_call(platform):
+    """Its one thread more only waits to hear that series measure an experiment."""
     platform.pattern = b"\0"
     program = """
 calls = []
@@ -295,7 +296,7 @@ assert node.close(90)
 os.write(closing, b".")
 os.wait()
 """
-    assert (run(program).stdout, len(platform.streams)) == ("['control'] 1\n", 1)
+    assert (run(program).stdout, len(platform.streams)) == ("['control'] 2\n", 1)
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,9 @@
 """Apps vouch for their arms in an experiment that series measure. It is always on treatment."""
 
 import signal
+import subprocess
+import sys
+from select import select
 
 import pytest
 from msgspec.structs import replace
@@ -82,3 +85,79 @@ def test_a_relay_does_not_vouch_for_the_time_in_which_it_stood_still(machine, pl
     platform.streams = dict([list(platform.streams.items())[-1]])
     assert unvouched(platform, *span) == (span,)
     until(lambda: is_vouched_now(platform))
+
+
+PRELOADED = """
+import os, sys, time, switchback
+arms = []
+on_flip = (lambda _, arm, __: arms.append(arm)) if sys.argv[1] == "callback" else None
+node = switchback.connect("cache-01", on_flip=on_flip, shared=False)
+assert node.wait_ready(90)
+if os.fork():
+    print("forked", flush=True)
+    os.wait()
+elif on_flip:
+    while "treatment" not in arms:
+        time.sleep(0.01)
+    os.write(1, b"the worker has treatment\\n")
+    sys.stdin.read()
+else:
+    sys.stdin.read()
+"""
+either_way = pytest.mark.parametrize("prefix", [(), WITHOUT_RELAY], ids=["relayed", "direct"])
+
+
+def preloaded(machine, prefix, how):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    return machine.start(*prefix, sys.executable, "-c", PRELOADED, how, **pipes)
+
+
+@either_way
+@pytest.mark.parametrize("is_forked_first", [True, False])
+def test_a_worker_that_never_uses_the_node_follows_while_series_measure(
+    machine, platform, prefix, is_forked_first
+):
+    granting, platform.pattern, platform.block_us = platform.grant, b"\0", 1_000_000
+    if is_forked_first:
+        platform.grant = lambda stream: replace(granting(stream), experiments=())
+    parent = preloaded(machine, prefix, "callback")
+    assert parent.stdout.readline() == "forked\n"
+    platform.grant, platform.pattern = granting, b"\1"
+    platform.announce()
+    until(lambda: select([parent.stdout], [], [], 0)[0])
+    assert parent.stdout.readline() == "the worker has treatment\n"
+
+
+@either_way
+def test_a_parent_that_only_forks_need_not_ask_for_the_arm(machine, platform, prefix):
+    assert preloaded(machine, prefix, "asking").stdout.readline() == "forked\n"
+    if not prefix:
+        machine.client().begin()
+    past_its_start(platform)
+    span = platform.now_us(), platform.now_us() + 500_000
+    assert unvouched(platform, *span) == ()
+    if prefix:  # Its own stream has not asked, so only its idle spans count.
+        parent = next(iter(platform.streams.values()))
+        assert not minus((span,), union(*(each.idle for each in reports(parent))))
+
+
+def test_a_relay_does_not_vouch_while_one_client_has_not_asked(machine, platform):
+    machine.client().begin()
+    old_code = machine.client()
+    old_code.begin(experiment="another")
+    past_its_start(platform)
+    span = platform.now_us(), platform.now_us() + 500_000
+    assert unvouched(platform, *span) == (span,)
+    assert old_code.close()
+    until(lambda: is_vouched_now(platform))
+    assert unvouched(platform, *span) == (span,)
+
+
+def test_a_client_that_asks_late_was_only_idle(machine, platform):
+    machine.client().begin()
+    idle = machine.client()
+    past_its_start(platform)
+    span = platform.now_us(), platform.now_us() + 500_000
+    assert unvouched(platform, *span) == (span,)
+    idle.begin()
+    until(lambda: not unvouched(platform, *span))

@@ -10,7 +10,6 @@ from collections.abc import Iterable
 from switchback.ledger.roster import RosterEntry
 from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
-from switchback.schedule.plan import BlockPlan
 
 
 def applied(state: State, tally: Tally) -> tuple[str, ...] | None:
@@ -24,7 +23,7 @@ def applied(state: State, tally: Tally) -> tuple[str, ...] | None:
     for stream in state.roster.streams.values():
         if not stream.lived_in(plan):
             continue
-        if _has_asked(stream, plan):
+        if stream.has_asked(plan.experiment):
             return None
         settings.update(stream.report.drives if stream.report else ())
     return tuple(sorted(settings))
@@ -36,10 +35,4 @@ def note(tally: Tally, streams: Iterable[RosterEntry]) -> None:
         if stream.role == "agent" and stream.lived_in(tally.plan):
             tally.add_driven(stream.report.drives if stream.report else None)
         elif stream.role == "cache" and stream.lived_in(tally.plan):
-            tally.has_asking_cache |= _has_asked(stream, tally.plan)
-
-
-def _has_asked(stream: RosterEntry, plan: BlockPlan) -> bool:
-    if (report := stream.report) is None:
-        return stream.role in ("app", "cache", "agent")
-    return report.asked is None or plan.experiment in report.asked
+            tally.has_asking_cache |= stream.has_asked(tally.plan.experiment)

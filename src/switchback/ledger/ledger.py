@@ -399,7 +399,7 @@ class Ledger:
         calls.note(state, report, batch.stream, is_excluded=record.may_repeat)
         if serving := report.serving:
             serving = msgspec.structs.replace(serving, vouches=_trusted(serving.vouches, record))
-            state.measured_apps.take(batch.stream, serving, state.open_plans())
+            state.measured_apps.take(batch.stream, stream, serving, state.open_plans(), state.format)
         if own := report.driver:
             if shift_us and state.format > 5:
                 own = msgspec.structs.replace(own, from_us=own.from_us + shift_us, to_us=own.to_us + shift_us)

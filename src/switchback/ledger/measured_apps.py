@@ -8,6 +8,8 @@ A series has no stamp, and does not say which stream its process has. So:
    it in a block in which nothing reads series.
 3. An app that fell silent may be serving control, until it returns or an operator answers for it.
 4. A split cluster's first shard cannot hear all its apps, so nothing counts there.
+5. A process vouches only for what it applies. One that has not asked for the arm serves control, if others
+   of its role do ask. If only caches ask, they apply it for the apps, and the other way round.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -42,17 +44,30 @@ class MeasuredApps(msgspec.Struct, array_like=True):
     """By open block, of the streams that the roster and `silent` no longer have."""
     silent: dict[str, Silent] = {}
     """By stream."""
+    asking_roles: dict[str, list[str]] = {}
+    """By experiment."""
+    unasked: dict[str, dict[str, Spans]] = {}
+    """Like `vouched`, for the spans in which a stream had the arm, and had not asked for it."""
 
-    def take(self, stream: str, report: Serving, plans: Sequence[BlockPlan]) -> None:
+    def take(
+        self, key: str, stream: RosterEntry, report: Serving, plans: Sequence[BlockPlan], format: int
+    ) -> None:
+        """A vouch is repeated while its arm lasts, so one that asks late makes up for its idle start."""
         known = {plan.experiment for plan in plans}
         self.settings = {name: each for name, each in self.settings.items() if name in known}
         self.settings |= report.applies
+        self.asking_roles = {name: each for name, each in self.asking_roles.items() if name in known}
         for plan in plans:
             arm = plan.experiment, plan.version, plan.arm
             sure = [(v.from_us, v.to_us) for v in report.vouches if (v.experiment, v.version, v.arm) == arm]
-            if spans := _within([*sure, *report.idle], plan):
-                by_stream = self.vouched.setdefault(block_key(plan), {})
-                by_stream[stream] = union(by_stream.get(stream, ()), spans)[:_MAX_SPANS]
+            if format > 7 and not stream.has_asked(plan.experiment):
+                _add(self.unasked, plan, key, sure)
+                sure = []
+            elif format > 7 and plan.experiment in dict(report.applies):
+                self.asking_roles[plan.experiment] = sorted(
+                    {*self.asking_roles.get(plan.experiment, ()), stream.role}
+                )
+            _add(self.vouched, plan, key, [*sure, *report.idle])
 
     def needed_in(self, plans: Iterable[BlockPlan], streams: Mapping[str, RosterEntry]) -> list[BlockPlan]:
         return [
@@ -87,6 +102,7 @@ class MeasuredApps(msgspec.Struct, array_like=True):
         for plan in (each for each in plans if each.experiment in self.settings):
             self._keep(plan, self._unvouched_by(key, stream, plan))
             self.vouched.get(block_key(plan), {}).pop(key, None)
+            self.unasked.get(block_key(plan), {}).pop(key, None)
 
     def unconfirmed(self, plan: BlockPlan, streams: Mapping[str, RosterEntry], *, is_split: bool) -> Spans:
         """No node can be sure of its arm in the guard window, so a span that begins there is left out."""
@@ -110,14 +126,24 @@ class MeasuredApps(msgspec.Struct, array_like=True):
     def forget(self, plan: BlockPlan) -> None:
         self.vouched.pop(block_key(plan), None)
         self.unvouched.pop(block_key(plan), None)
+        self.unasked.pop(block_key(plan), None)
 
     def _unvouched_by(self, key: str, stream: RosterEntry, plan: BlockPlan) -> Spans:
         life = [(stream.born_us, stream.ended_us or plan.end_us)] if stream.role in _ROLES else []
-        return minus(_within(life, plan), self.vouched.get(block_key(plan), {}).get(key, ()))
+        left = minus(_within(life, plan), self.vouched.get(block_key(plan), {}).get(key, ()))
+        if stream.role in self.asking_roles.get(plan.experiment, ()):
+            return left
+        return minus(left, self.unasked.get(block_key(plan), {}).get(key, ()))
 
     def _keep(self, plan: BlockPlan, spans: Iterable[Span]) -> None:
         if inside := _within(spans, plan):
             self.unvouched[block_key(plan)] = union(self.unvouched.get(block_key(plan), ()), inside)
+
+
+def _add(by_block: dict[str, dict[str, Spans]], plan: BlockPlan, key: str, spans: Iterable[Span]) -> None:
+    if inside := _within(spans, plan):
+        by_stream = by_block.setdefault(block_key(plan), {})
+        by_stream[key] = union(by_stream.get(key, ()), inside)[:_MAX_SPANS]
 
 
 def _are_driven(settings: Iterable[str], plan: BlockPlan, streams: Mapping[str, RosterEntry]) -> bool:

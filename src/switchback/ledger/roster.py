@@ -58,6 +58,12 @@ class RosterEntry(msgspec.Struct, array_like=True, gc=False):
         """The agent that stopped reading this source while it lived, until somebody answers for it again."""
         return self.source.left_by if self.source else ""
 
+    def has_asked(self, experiment: str) -> bool:
+        """For its arm. One that sends no report is taken to apply every arm."""
+        if self.report is None:
+            return self.role in ("app", "cache", "agent")
+        return self.report.asked is None or experiment in self.report.asked
+
     def owes(self, plan: BlockPlan) -> bool:
         return self.ended_us is None and self.watermark_us < plan.end_us
 

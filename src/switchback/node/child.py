@@ -135,6 +135,7 @@ class Child:
             return None
         if now_us - self._first_use_us > LONG_LIFE_US:
             self._own_recorder()
+        self.board.child_began_us = now_us
         grant_state = self.board.read() or self.board.read()
         decisions, until_us = decide(grant_state or GrantState(), now_us)
         pin = self._pin = self._pin.under(decisions)

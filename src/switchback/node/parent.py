@@ -25,6 +25,7 @@ from switchback.node.spool.page import Table
 from switchback.node.spool.slots import MAX_SLOTS, SLOT_BYTES, SLOTS_NAME, Slots, is_alive
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, GrantState
+from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.batch import Death, Dropped
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.node_report import Names
@@ -56,6 +57,8 @@ class Board:
     """Set once the parent or a child has recorded something. Children then count their requests."""
     has_uncounted = Word(5)
     """Set by a child that has recorded a request which it did not count."""
+    child_began_us = Word(6)
+    """About when a child last began a request."""
 
     def __init__(self, roster: ChildRoster) -> None:
         self._memory = mmap.mmap(-1, BOARD_BYTES)
@@ -216,6 +219,12 @@ class Children(SlotWriters):
 
     def was_asked(self, experiment: str) -> bool:
         return self.board.was_asked(experiment)
+
+    @property
+    def are_serving(self) -> bool:
+        """Under this stream. One that lives long gets its own."""
+        began_us = self.board.child_began_us
+        return bool(began_us) and self._clock.monotonic_us() - began_us <= BATCH_INTERVAL_US
 
     def _look(self) -> None:
         self.board.trusted_until_us = self._clock.monotonic_us() + TRUSTED_US

@@ -225,5 +225,8 @@ class RequestSource(RequestSourceBase):
     def note_asked(self, experiments: Iterable[str]) -> None:
         """A stream finds these in its pin, but a forked child may end before it looks again."""
 
+    def note_series(self, are_measuring: bool) -> None:
+        """Whether series measure any experiment of its grant."""
+
     def sends_tokens(self) -> bool:
         return bool(self._has_read_token[0]) and not self.has_middleware

@@ -5,6 +5,7 @@ import asyncio
 import contextlib
 import inspect
 import logging
+import mmap
 import os
 import time
 from collections.abc import Callable, Coroutine, Iterable, Mapping
@@ -132,6 +133,10 @@ class Node(RequestSource):
         self._vouched_until_us: int | None = None
         """Set in a child that has no stream yet, and whose parent answers for its settings: a cache's
         child, or one that was born on treatment."""
+        self._has_series = mmap.mmap(-1, 1) if options.on_flip else bytearray(1)
+        """Shared with its forks. A series does not say which process served, so then they all follow."""
+        self._awaits_series = False
+        """Set in a child that has no stream yet, and would follow only then."""
         self._death_told_pid = 0
         self._is_witness = False
         self._successor: Node | None = None
@@ -148,7 +153,10 @@ class Node(RequestSource):
         return self._options.role == "cache"
 
     def _let_go(self, deadline_s: float) -> None:
-        self._options = self._options._replace(on_flip=None)
+        self._options, self._awaits_series = self._options._replace(on_flip=None), False
+
+    def note_series(self, are_measuring: bool) -> None:
+        self._has_series[0] = are_measuring
 
     def _join_relay(self, wait_s: float) -> Running:
         from switchback.node.relayed.client import RelayClient
@@ -171,7 +179,7 @@ class Node(RequestSource):
             with process.lock:
                 if not self._running:
                     self._running = self._new_running()
-                    self._vouched_until_us = None
+                    self._vouched_until_us, self._awaits_series = None, False
                     if self._parent_watch:
                         self._parent_watch.close()
                     if is_unused:
@@ -215,16 +223,28 @@ class Node(RequestSource):
             if self._parent_watch:
                 self._parent_watch.disown()
             # A child that the callback forks does not follow, or else its own callback would fork another.
-            if (self._serves_to_the_end or self._pending_controls) and not running.is_in_callback:
+            must_follow = (
+                self._serves_to_the_end or self._pending_controls or (running.open and self._has_series[0])
+            )
+            if must_follow and not running.is_in_callback:
                 self._vouched_until_us = self._options.clock.monotonic_us()
             else:
+                self._awaits_series = running.open and not running.is_in_callback
                 untie(self._ties)
             self._ties += running.reporter.pending_children.disown()
-        if self._vouched_until_us:
+        if self._vouched_until_us or self._awaits_series:
             process.nodes.add(self)
-        if self._vouched_until_us and not is_bound_to_exec():
-            with contextlib.suppress(RuntimeError):  # With no thread, it starts at its first use.
-                _thread.start_new_thread(self._watch_parent, ())  # `Thread.start` would wait for it.
+            if not is_bound_to_exec():
+                with contextlib.suppress(RuntimeError):  # With no thread, it starts at its first use.
+                    _thread.start_new_thread(self._follow_when_needed, ())  # `Thread.start` would wait.
+
+    def _follow_when_needed(self) -> None:
+        while self._awaits_series and not (self._has_series[0] or process.is_ending):
+            time.sleep(LOOK_S)
+        with process.lock:
+            if self._awaits_series and not process.is_ending:
+                self._here(is_unused=True)
+        self._watch_parent()
 
     def _watch_parent(self) -> None:
         while self._vouched_until_us or (self._running and not self._running.runtime):
@@ -383,11 +403,11 @@ class Node(RequestSource):
         """False if nothing is open. A child that has not used the node needs a stream only to leave
         treatment. A cache's child, or the callback's, says by closing that it serves nobody."""
         process.notice_fork()
-        if self._vouched_until_us and not self._serves_to_the_end:
+        if self._vouched_until_us and self._pending_controls and not self._serves_to_the_end:
             self._here(is_unused=True)
         elif not self._running:
             with process.lock:
-                self._vouched_until_us = None
+                self._vouched_until_us, self._awaits_series = None, False
                 untie(self._ties)
         is_open = self in process.nodes and bool(self._running or (self._child and self._child.is_used))
         if is_open and is_unwinding():

@@ -4,14 +4,17 @@ A series has no stamp, so it counts only while every app of its cluster vouches:
 A process answers for the time from its connecting until it begins to close. Its first `START_US` are left
 out unless its callback has failed, since each new process of a deploy would else cost its whole cluster a
 scrape. So it must wait until it is ready before it serves.
+
+A parent with no callback that has begun no request since its last fork only looks after its workers. It need
+never ask for the arm, so it answers for nothing.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 
 from switchback.clock import SECOND_US
 from switchback.node.stamper import FOREVER_US, GrantState
 from switchback.node.vouching import Vouching
-from switchback.spans import Span, union
+from switchback.spans import Span, Spans, union
 from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS
 from switchback.wire.messages import ExperimentGrant
 from switchback.wire.vouch import Serving
@@ -46,11 +49,17 @@ class ServingReports:
         self._idle = union(self._idle, [idle])[-MAX_GROUPS // 2 :]
         self.reviewed_us, self._idle_until_us = now_us, idle_until_us
 
+    def excuse_until(self, now_us: int) -> None:
+        """Since the last review, there was no process to answer for."""
+        self._idle_until_us = max(self._idle_until_us, now_us)
+
     def note_unsure(self) -> None:
         """Something may have changed at any time since the last review."""
         self.review(GrantState(), self.reviewed_us, 0)
 
-    def report(self, asked: Container[str] | None, *, last: bool) -> Serving | None:
+    def report(
+        self, asked: Container[str] | None, unasked: Mapping[str, Spans] = {}, *, last: bool
+    ) -> Serving | None:
         """Until the last review. `asked` is None if a callback applies every experiment."""
         if not (self.is_needed and (time_bounds := self._grant_state.time_bounds)):
             return None
@@ -64,7 +73,7 @@ class ServingReports:
         applies = tuple(
             (each.name, _settings(each)) for each in grants if asked is None or each.name in asked
         )
-        report = Serving(applies[:MAX_GROUPS], self.vouching.vouches(time_bounds), tuple(idle))
+        report = Serving(applies[:MAX_GROUPS], self.vouching.vouches(time_bounds, unasked), tuple(idle))
         self.vouching.forget_before(self.reviewed_us)
         self._idle, self.is_needed = (), bool(grants)
         return report

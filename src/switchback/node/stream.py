@@ -7,7 +7,7 @@ one event loop.
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Mapping
 from functools import partial
 
 import msgspec
@@ -26,13 +26,14 @@ from switchback.node.parent import Children, SlotWriters
 from switchback.node.parent_watch import ParentWatch
 from switchback.node.pending_children import CHILDREN_WAIT_S, PendingChildren, Tie, untie
 from switchback.node.request import RequestSource, StampSet
-from switchback.node.serving import START_US, ServingReports
+from switchback.node.serving import START_US, ServingReports, measured_in
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.page import Note, Table
 from switchback.node.spool.recorder import CUT_BYTES, MOST_CUT_BYTES, Recorder
 from switchback.node.spool.spool import Spool
 from switchback.node.stamper import FOREVER_US, GrantState, decide
 from switchback.node.warnings import Warnings
+from switchback.spans import Spans
 from switchback.timing import BATCH_INTERVAL_US
 from switchback.wire.batch import Death, Dropped
 from switchback.wire.messages import Grant
@@ -89,6 +90,7 @@ class Stream(GrantHolder):
         self._pin = StampSet((), {}, self.recorder, source._clock, source)
         self._asks = Asks()
         self._serving = ServingReports(spool.origin.born_us)
+        self._only_forks = False
         self._pacer = Pacer(self.link, clock, self._tick)
         self.is_unused = False
         """It began only to flip a child that was born on treatment. Its death would follow the schedule."""
@@ -125,6 +127,8 @@ class Stream(GrantHolder):
 
     def expect_children(self, *, in_callback: bool = False) -> None:
         """Call this before a fork, while the loop stands still. What `on_flip` applied holds for no child."""
+        self._only_forks = not (self.flipper or self._must_vouch)
+        self._source._follow(self.repin)  # So that the next request shows itself.
         if self.flipper and not self._closing:
             with contextlib.suppress(OSError):
                 if not self.parent_watch:
@@ -225,13 +229,20 @@ class Stream(GrantHolder):
 
     def _review_serving(self) -> None:
         start_us = 0 if self.flipper and self.flipper.failure else self.spool.origin.born_us + START_US
-        self._serving.review(
-            self.grant_state, self._clock.monotonic_us(), FOREVER_US if self._closing else start_us
-        )
+        now_us = self._clock.monotonic_us()
+        if self._only_forks and not (isinstance(self.children, Children) and self.children.are_serving):
+            self._serving.excuse_until(now_us)
+        self._serving.review(self.grant_state, now_us, FOREVER_US if self._closing else start_us)
+        if self.ready and not self._closing:
+            self._source.note_series(bool(measured_in(self.grant_state)))
 
     def _applied_here(self) -> Container[str] | None:
         """None if a callback applies every experiment."""
         return None if self.flipper else self._asks.names
+
+    def _unasked(self) -> Mapping[str, Spans]:
+        """By experiment, when it served a process that has not asked for the arm, though others have."""
+        return {}
 
     def _on_children_gone(self) -> None:
         self._changed.set()
@@ -245,6 +256,7 @@ class Stream(GrantHolder):
         decisions, until_us = decide(grant_state, now_us := self._clock.monotonic_us())
         self.note_use()
         self._note_asked()
+        self._only_forks = False
         if (pin := self._pin.under(decisions)) is not self._pin:
             self._pin = pin
             self.recorder.note_alive(now_us)
@@ -283,7 +295,7 @@ class Stream(GrantHolder):
             report = msgspec.structs.replace(report or CacheReport(), unwatched_us=(low_us, low_us + 1))
         if self._serving.is_needed:
             self._review_serving()
-            serving = self._serving.report(self._applied_here(), last=last)
+            serving = self._serving.report(self._applied_here(), self._unasked(), last=last)
             report = msgspec.structs.replace(report or CacheReport(), serving=serving)
         return report
 

@@ -5,10 +5,12 @@ callback, its arms change only as that is called. With none, each request gets w
 however late the next review comes. Times are on the monotonic clock until they go into a batch.
 """
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from switchback.clock import TimeBounds
 from switchback.node.stamper import FOREVER_US, GrantState, decide
+from switchback.spans import Spans, minus
 from switchback.timing import IN_FLIGHT_US
 from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.stamp import Arm, Status
@@ -59,13 +61,14 @@ class Vouching:
             self.review(self._grant_state, time_us)
         self._open = {name: span._replace(to_us=time_us) for name, span in self._open.items()}
 
-    def vouches(self, time_bounds: TimeBounds) -> tuple[Vouch, ...]:
+    def vouches(self, time_bounds: TimeBounds, but_for: Mapping[str, Spans] = {}) -> tuple[Vouch, ...]:
+        """`but_for` has spans to leave out, by experiment."""
         return tuple(
             Vouch(span.experiment, span.version, span.arm, from_us, to_us)
-            for span in [*self._closed, *self._open.values()][-MAX_GROUPS:]
-            if (from_us := time_bounds.at(span.from_us).high_us)
-            < (to_us := time_bounds.at(span.to_us).low_us)
-        )
+            for span in [*self._closed, *self._open.values()]
+            for part in minus(((span.from_us, span.to_us),), but_for.get(span.experiment, ()))
+            if (from_us := time_bounds.at(part[0]).high_us) < (to_us := time_bounds.at(part[1]).low_us)
+        )[-MAX_GROUPS:]
 
     def forget_before(self, time_us: int) -> None:
         """A batch has answered for that time."""

@@ -21,6 +21,7 @@ from switchback.relay.client import Client
 from switchback.relay.clock import MachineClock
 from switchback.relay.files import ServedFile
 from switchback.relay.tables import EMPTY, TRUSTED_US, Keys, posting_of
+from switchback.relay.unasked import Unasked
 from switchback.relay.waiting import has_children, is_locked
 from switchback.wire.batch import ClientChange, Death, Dropped
 
@@ -58,6 +59,7 @@ class Clients(SlotWriters):
         self.grant_state = GrantState()
         self._posting = posting_of(self.grant_state, self.used_us, self._keys)
         self._numbers = count()
+        self.unasked = Unasked()
         self._listed = Counter[str]()
         self._turned_away: dict[str, int] = {}
         """By name, when a client could last be given no file."""
@@ -229,6 +231,7 @@ class Clients(SlotWriters):
             has_news |= self._note_presence(client) or bool(rows or rows.notes or lost or client.ended_us)
             spool.progress.clients_dropped += tuple(lost)
             self._merge(client.number, rows, table, client.only_asked(rows))
+        self.unasked.review(self._taken, self.grant_state, self._cut_us)
         has_news |= self._name_turned_away(floor_us) | self._name_refused(floor_us)
         self.complete_until_us = self._cut_us if last else until_us
         if has_news:  # A note makes the stream log this cut, even if it has no rows.

@@ -9,7 +9,7 @@ It gives a halt's receipt once no client can begin a request on that treatment, 
 """
 
 import asyncio
-from collections.abc import Container
+from collections.abc import Container, Mapping
 
 from msgspec.structs import replace
 
@@ -25,6 +25,7 @@ from switchback.relay.callbacks import Callbacks
 from switchback.relay.client import Client
 from switchback.relay.clients import Clients
 from switchback.relay.clock import MachineClock
+from switchback.spans import Spans
 from switchback.wire.caller_keys import caller_key, token_hash
 
 POLL_WAIT_S = 0.05
@@ -62,6 +63,9 @@ class RelayStream(Stream):
         names = (grant.name for grant in measured_in(self.grant_state))
         has_callback = any(client.hello.applies for client in self.clients.live)
         return None if has_callback else set(filter(self.clients.was_asked, names))
+
+    def _unasked(self) -> Mapping[str, Spans]:
+        return {name: spans for name, spans in self.clients.unasked.spans.items() if name in self._asks.names}
 
     def serve(self, client: Client) -> None:
         """Call it when a client has connected."""

@@ -8,6 +8,7 @@ import msgspec
 from switchback.clock import SECOND_US
 from switchback.node.integrations.fingerprints import fingerprints_of
 from switchback.node.relayed.protocol import TABLE_BYTES, PostedChoice, PostedSpan, PostedTable
+from switchback.node.serving import measured_in
 from switchback.node.shared_memory import framed
 from switchback.node.stamper import FOREVER_US, GrantState, decide
 
@@ -39,6 +40,7 @@ def table_of(grant_state: GrantState, now_us: int, keys: Keys = _NO_KEYS) -> Pos
         time_bounds=grant_state.time_bounds, signing_keys=keys.signing, caller_keys=keys.callers
     )
     table.fleet_lead_us = grant_state.time_bounds.offset_us if grant_state.time_bounds else None
+    table.has_series = bool(measured_in(grant_state))
     at_us, before = now_us, None
     while grant_state.time_bounds and grant_state.granted_us and at_us < now_us + COVERED_US:
         decisions, at_us = decide(grant_state, at_us)

@@ -57,7 +57,7 @@ class RelayClient(Running):
             key=os.urandom(16).hex(),
         )
         self.connection = Connection(options.relay, hello, self._recorder, options.clock, self._on_news)
-        self.is_unused = False
+        self.is_unused = self._only_forks = False
         self.parent_watch: ParentWatch | None = None
         """It has none, so a child that is born on treatment becomes a client at once."""
         self.pending_children = PendingChildren(self._post_state)
@@ -102,6 +102,7 @@ class RelayClient(Running):
         if (file := self._recorder.file) and not (self._closing and self._closing.done()):
             for name in list(self._asked):
                 file.note_asked(name)
+            file.only_forks = self._only_forks
             file.has_treated_children = bool(self.pending_children.controls())
             self._mark(protocol.OPEN if self._is_started else protocol.IDLE)
 
@@ -109,6 +110,11 @@ class RelayClient(Running):
         self._asked.add(experiment)
         if file := self._recorder.file:
             file.note_asked(experiment)
+
+    def _note_only_forks(self, only_forks: bool) -> None:
+        self._only_forks = only_forks
+        if file := self._recorder.file:
+            file.only_forks = only_forks
 
     def note_unused(self) -> None:
         self.is_unused = True
@@ -121,6 +127,8 @@ class RelayClient(Running):
 
     def expect_children(self, *, in_callback: bool = False) -> None:
         """Before a fork, while the loop stands still. A child of the callback has that call's settings."""
+        self._note_only_forks(not self._callbacks)
+        self._source._follow(self.repin)  # So that the next request shows itself.
         pending, call = dict(self._pending_controls), self._called
         if in_callback and call and _is_control(call):
             pending.pop(call.experiment, None)
@@ -157,6 +165,8 @@ class RelayClient(Running):
     def repin(self) -> tuple[int, StampSet]:
         table, span, until_ns = self._posted()
         self._note_use()
+        if self._only_forks:
+            self._note_only_forks(False)
         stamps = msgspec.convert(span.stamps, tuple[Stamp, ...]) if span else ()
         choices = [table.choices[index] for index in span.choices] if span else []
         settings = {each.experiment: each.settings for each in choices}
@@ -227,6 +237,9 @@ class RelayClient(Running):
         return bool(file and self._clock.monotonic_us() * 1000 + file.lead_ns < file.trusted_until_ns)
 
     def _look_after_callback(self) -> None:
+        table, span, _ = self._posted()
+        if span:
+            self._source.note_series(table.has_series)
         if self.connection.is_welcome and self._pending_controls and not self._is_trusted():
             self.connection.fail("it has stalled")
         if not self._applying and (call := self._next_call()):

@@ -56,6 +56,8 @@ class Header:
     """Some that it has forked may have a callback's treatment, and cannot say so yet."""
     has_left = Word(13)
     """It is on control and records no more, and keeps the file only to show how its process ends."""
+    only_forks = Word(14)
+    """It has no callback, and has begun no request since its last fork. So it need not ask for an arm."""
     claimed = Word(32)
     """How many slots the client has claimed. Damage can make one look free."""
 
@@ -114,6 +116,8 @@ class PostedTable(msgspec.Struct):
     caller_keys: tuple[bytes, ...] = ()
     fleet_lead_us: int | None = None
     """Fleet time less the relay's clock, roughly."""
+    has_series: bool = False
+    """Series measure some experiment, so every fork of a client with a callback must follow."""
 
 
 class Line(msgspec.Struct, frozen=True, tag=str.lower):

@@ -344,7 +344,7 @@ def _unvouching(state: State) -> Iterator[str]:
             f"`{mark} NAME --gone`."
         )
     if behind := apps.behind(plans, streams, state.at_us):
-        remedy = "Check its connection, its release and its callback."
+        remedy = "Check its connection, its release and its callback, and that its code asks for the arm."
         yield f"{excluded}: {listed(behind)} does not vouch for the arm. {remedy}"
 
 

@@ -1,0 +1,22 @@
+# An app that never asked for the arm vouched for it
+
+**Found by** a model tester of existing metrics, with three scraped apps, of which one had the code that asks.
+
+**How it showed.** A cost of 30% read as 10%, cleared a margin of 15%, and shipped.
+
+**Cause.** Each app vouched for every granted experiment, and the ledger took that whether or not the app had asked. A relay spoke for all its clients once one had asked.
+
+**Fix.** A process vouches only for what it applies. Once one app has asked, the ledger counts a span only if every app has (`ledger/measured_apps.py`, from format 8).
+That also holds the SDK of 0.8.0 to the rule. A relay leaves out the lives of its clients that have not asked (`relay/unasked.py`).
+
+Three healthy fleets have processes that do not ask, and each still counts:
+
+| The process | Why it costs nothing |
+|---|---|
+| One that has had no request yet | Its vouch is repeated from the last flip, so its first ask makes up for the wait. |
+| An app, where only caches ask | The rule is by role. |
+| A server's master, whose workers have streams of their own | It has begun no request since its last fork, so it answers for nothing. |
+
+**What it costs.** A connected process that never asks and never forks excludes its cluster, and `status` names it. Nothing says whether its requests are in the series.
+
+**Tests.** `test_an_app_that_has_not_asked_for_the_arm_vouches_for_nothing` and its neighbours in `tests/ledger/test_measured_apps.py`, and the last three in `tests/relay/test_serving.py`.
