@@ -45,7 +45,12 @@ def uvicorns_cycle():
 @pytest.mark.parametrize("sent_first", range(4))
 @pytest.mark.parametrize(
     "header",
-    [(b"content-length", b"9999"), (b"content-length", b"10000"), (b"Transfer-Encoding", b"chunked")],
+    [
+        (b"content-length", b"9999"),
+        (b"content-length", b"10000"),
+        (b"Transfer-Encoding", b"chunked"),
+        (b"Upgrade", b"h2c"),
+    ],
 )
 @simulated
 async def test_under_uvicorn_only_a_long_body_is_read_ahead_and_a_hang_up_is_seen_alike(header, sent_first):
@@ -64,6 +69,20 @@ async def test_under_uvicorn_only_a_long_body_is_read_ahead_and_a_hang_up_is_see
     await call(AsgiMiddleware(app, node), {"type": "http", "headers": [header]}, cycle.receive, ignore)
     assert [(row["error"], row["abandoned"]) for row in node.rows] == [(False, sent_first < 2)]
     assert cycle.flow.resume_reading.called == (header[1] != b"9999")
+
+
+@simulated
+async def test_a_request_behind_which_uvicorn_has_stopped_reading_is_read_ahead():
+    """As when a line break follows its body."""
+
+    async def app(scope, receive, send):
+        await asyncio.sleep(1)
+        await send(START)
+        await send(BODY)
+
+    (cycle := uvicorns_cycle()).flow.read_paused = True
+    await call(AsgiMiddleware(app, ListeningNode()), {"type": "http", "headers": []}, cycle.receive, ignore)
+    assert cycle.flow.resume_reading.called
 
 
 @given(

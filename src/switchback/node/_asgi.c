@@ -57,7 +57,7 @@ static bool is_called_by_server(Middleware *self) {
 static PyObject *telling_server(Middleware *self, PyObject *receive) {
     PyObject *server = PyObject_GetAttr(receive, name.__self__);
     if (!server || !take_truth(judged(self, name._tells_of_hang_ups, (PyObject *)Py_TYPE(server))) ||
-        !PyObject_HasAttr(server, name.disconnected)) {
+        !PyObject_HasAttr(server, name.disconnected) || has_paused(server)) {
         PyErr_Clear();
         Py_CLEAR(server);
     }
@@ -94,7 +94,7 @@ PyObject *open_asgi(Middleware *middleware, PyObject *const *args, Py_ssize_t co
         REPLACE(headers, PySequence_List(headers));
         PyErr_Clear();
     }
-    bool expects_continue = false, has_long_body = false;
+    bool expects_continue = false, may_pause = false;
     for (Py_ssize_t index = 0; (pair = item_at(headers, index)); index++) {
         PyObject *key = item_at(pair, 0), *value = NULL;
         Text header = text_of(key);
@@ -102,9 +102,9 @@ PyObject *open_asgi(Middleware *middleware, PyObject *const *args, Py_ssize_t co
             PyErr_Clear();
         }
         expects_continue |= IS_NAMED(header, "expect");
-        has_long_body |= IS_NAMED(header, "transfer-encoding") ||
-                         (IS_NAMED(header, "content-length") &&
-                          text_of(value = item_at(pair, 1)).size > SHORT_BODY_DIGITS);
+        may_pause |= IS_NAMED(header, "transfer-encoding") || IS_NAMED(header, "upgrade") ||
+                     (IS_NAMED(header, "content-length") &&
+                      text_of(value = item_at(pair, 1)).size > SHORT_BODY_DIGITS);
         Py_XDECREF(value);
         Py_XDECREF(key);
         Py_DECREF(pair);
@@ -119,8 +119,8 @@ PyObject *open_asgi(Middleware *middleware, PyObject *const *args, Py_ssize_t co
     self->expects_continue = expects_continue;
     self->visit.length.is_head = is_head(scope, name.method);
     self->visit.sees_client = is_called_by_server(middleware);
-    /* A server stops reading a long body that nobody takes, and then cannot see its client go. */
-    self->visit.server = self->visit.sees_client && !has_long_body ? telling_server(middleware, receive) : NULL;
+    /* A server stops reading at a long body that nobody takes, or after an offer of another protocol. */
+    self->visit.server = self->visit.sees_client && !may_pause ? telling_server(middleware, receive) : NULL;
     if (!went_well(PyObject_CallFunctionObjArgs(set_running, self, NULL))) {
         Py_CLEAR(self);
     }

@@ -105,6 +105,17 @@ void note_closed(Visit *self) {
 }
 
 /* Call it before the length changes, and before anything follows from where the client is. */
+bool has_paused(PyObject *server) {
+    PyObject *paused = PyObject_GetAttr(server, name.flow);
+    if (paused) {
+        REPLACE(paused, PyObject_GetAttr(paused, name.read_paused));
+    }
+    PyErr_Clear();
+    bool answer = paused == Py_True;
+    Py_XDECREF(paused);
+    return answer;
+}
+
 void ask_server(Visit *self) {
     if (self->server && !self->is_closed && take_truth(PyObject_GetAttr(self->server, name.disconnected))) {
         note_closed(self);

@@ -46,6 +46,7 @@ typedef struct {
 
 #define NAMES(X)                                                                                                 \
     X(abandoned) X(begin) X(body) X(close) X(disconnected) X(error) X(f_back) X(f_globals) X(get) X(headers)     \
+    X(flow) X(read_paused)                                                                                       \
     X(latency_ms) X(method) X(metrics) X(more_body) X(more_trailers) X(path) X(record) X(root_path) X(status)    \
     X(token) X(trailers) X(type) X(__name__) X(__self__) X(_compare) X(_has_hung_up) X(_hold) X(_is_server)      \
     X(_note_server_error) X(_split) X(_takes_only_bytes) X(_tells_of_hang_ups) X(_watch_write) X(_wrap) X(_write) \
@@ -74,6 +75,8 @@ int visit_traverse(Visit *self, visitproc visit, void *arg);
 int visit_clear(Visit *self);
 void visit_dealloc(PyObject *self);
 void note_closed(Visit *self);
+/* Whether a server has stopped reading from its client, so that it cannot see it go. It raises nothing. */
+bool has_paused(PyObject *server);
 void ask_server(Visit *self);
 bool finish(Visit *self, bool failed);
 void declare(Length *length, long status, PyObject *headers);
