@@ -42,7 +42,9 @@ func (n *Node) noteKeys(t *table, relayLeadNs int64) {
 	if s.leadNs = time.Now().UnixNano() - monotonicNs(); t.FleetLeadUs != nil {
 		s.leadNs = *t.FleetLeadUs*1000 + relayLeadNs
 	}
-	if len(s.keys) > 0 {
+	if len(t.Spans) > 0 && t.Spans[0].Fingerprints == nil {
+		n.signer.Store(nil) // A member with no fingerprints would say that nothing is confirmed.
+	} else if len(s.keys) > 0 {
 		n.signer.Store(s)
 	}
 }

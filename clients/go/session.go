@@ -212,7 +212,9 @@ func (s *session) receive(m message, isOpen bool) {
 		if err := s.takeWelcome(m); err != nil {
 			s.fail(err)
 		}
+		s.node.current(monotonicNs()) // For the keys, which it needs most once the relay has gone.
 	case m.Type == "poll":
+		s.node.current(monotonicNs())
 		s.report()
 	case m.Type == "apply":
 		s.callback.wanted = &m

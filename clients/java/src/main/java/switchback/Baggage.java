@@ -53,7 +53,9 @@ final class Baggage {
         long leadNs = table.fleetLeadUs() == null
                 ? System.currentTimeMillis() * 1_000_000 - System.nanoTime()
                 : table.fleetLeadUs() * 1000 + relayLeadNs;
-        if (!table.keys().isEmpty()) {
+        if (!table.spans().isEmpty() && table.spans().get(0).fingerprints() == null) {
+            signer = null; // A member with no fingerprints would say that nothing is confirmed.
+        } else if (!table.keys().isEmpty()) {
             signer = new Signer(table.keys(), leadNs);
         }
     }

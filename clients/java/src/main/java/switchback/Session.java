@@ -228,6 +228,7 @@ final class Session {
             case "flushed" -> flushes.answer((Long) line.get("id"));
             default -> {} // It is from a later release.
         }
+        pins.at(System.nanoTime()); // For the keys, which it needs most once the relay has gone.
     }
 
     private void takeWelcome(String name, long relayNs) throws IOException {

@@ -56,8 +56,8 @@ record Table(List<Span> spans, List<byte[]> keys, Long fleetLeadUs) {
         for (Object index : (List<?>) posted.get("choices")) {
             choices.add(choice((Map<?, ?>) allChoices.get(((Long) index).intValue())));
         }
-        return new Span(
-                (Long) posted.get("until_ns"), List.copyOf(stamps), choices, bytes(posted.get("fingerprints")));
+        byte[] fingerprints = posted.containsKey("fingerprints") ? bytes(posted.get("fingerprints")) : null;
+        return new Span((Long) posted.get("until_ns"), List.copyOf(stamps), choices, fingerprints);
     }
 
     private static byte[] bytes(Object posted) {
