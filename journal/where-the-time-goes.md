@@ -9,6 +9,8 @@ On one machine the servers share cores, caches and a disk with their senders, an
 how much of a real server's time goes to computing, sending, its disk or waiting, how far that is from the limit of that machine, or why the last server is last.
 Three servers of two cores and one sender answer that for Farepath, and for the most that those servers can take.
 
+The commit path has been rebuilt since, and the ledger has a new format. Did that move the time, or only lower it? The same machines and the same run answer that.
+
 ## How it is measured
 
 - **The limit** is what `benchmarks/limit.py` times on each server before the load: the bare cipher, socket, disk write, checksum, hash and unpacking of each byte, a histogram of each row, and a

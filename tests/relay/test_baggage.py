@@ -26,7 +26,8 @@ def test_a_relay_of_the_last_release_gives_the_arm_and_no_baggage(machine, platf
 
 
 def test_a_service_that_has_served_nothing_still_signs_once_its_relay_has_gone(machine, platform, language):
-    assert (client := machine.driver()).connect(cluster="cache-01")
+    client = machine.driver()
+    assert client.connect(cluster="cache-01")
     port = client.listen(server=KINDS[language].servers[0])
     until(lambda: told(platform, "clients"))
     (stream,) = (each for each in platform.streams.values() if not each.close)
