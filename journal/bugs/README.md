@@ -228,6 +228,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A malformed transaction was answered with 500](malformed-transaction-is-a-server-error.md)
 - [Many long cluster names crashed every server for good](many-clusters-crash-the-assigner.md)
 - [Credentials within the limits crashed the workers for good](many-credentials-kill-the-workers.md)
+- [`margin = 1`, typed for 1%, shipped six times the errors](margin-of-one-excused-any-harm.md)
 - [`mark --gone` shut out a healthy node](mark-gone-shuts-out-a-healthy-node.md)
 - [A mark had a healthy agent named missing](mark-names-a-healthy-agent.md)
 - [The mean of an exporter's gauge was its sum](mean-of-a-gauge-was-a-sum.md)

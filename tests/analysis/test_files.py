@@ -332,3 +332,13 @@ def test_running_totals_are_no_history(run: Callable[..., Result]) -> None:
     rows = "".join(f"a,{block},{count},{20 * count}\n" for block, count in enumerate(hours))
     result = run(f"cluster,block,count,sum\n{rows}", *PLAN)
     assert result.exit_code == 1 and "running total" in result.stderr
+
+
+def test_a_plan_for_a_share_refuses_an_effect_that_was_meant_as_a_percentage(
+    run: Callable[..., Result],
+) -> None:
+    cells = enumerate(np.random.default_rng(1).binomial(5000, 0.9, 400))
+    history = "cluster,block,count,sum\n" + "".join(f"a,{block},5000,{hits}\n" for block, hits in cells)
+    quick = *PLAN, "--settles-within", "0s", "--effect"
+    assert "0.02 for that many percentage points, or 2%" in run(history, *quick, "2").stderr
+    assert [run(history, *quick, each).exit_code for each in ("2%", "0.02")] == [0, 0]

@@ -312,7 +312,8 @@ async def test_a_watch_that_takes_over_a_suspension_and_knows_nothing_usual_lear
 
 
 @pytest.mark.parametrize(
-    ("metric", "accepted"), [(PLAIN, {"margin": 1.0}), (LIMITED, {"margin": 1.0, "halt_above": 0.9})]
+    ("metric", "accepted"),
+    [(PLAIN, {"margin_percent": 10_000.0}), (LIMITED, {"margin_percent": 10_000.0, "halt_above": 0.9})],
 )
 async def test_an_edit_that_accepts_a_lasting_level_lifts_its_suspension(metric, accepted):
     rig = await beside_another(lambda at, _: 0.5 if at > 200 else 0.01, metric, block_s=300)

@@ -245,6 +245,13 @@ def test_a_cost_within_its_margin_is_not_suspended(margin):
     assert not suspension(metric, level(20, 60)) and suspension(metric, level(20, 80))
 
 
+@pytest.mark.parametrize(("margin", "suspends"), [(0.2, False), (0.5, True), (1, True), (5, True)])
+def test_a_margin_that_was_meant_as_a_percentage_does_not_blind_the_watch(margin, suspends):
+    metric = Metric("lower", margin=margin)
+    trip, _ = watch(metric, lambda arm, *_: 0.1 if arm else 0.01, requests=lambda _: 20_000)
+    assert bool(suspension(metric, share(0.01, 0.1))) == bool(trip) == suspends
+
+
 @pytest.mark.parametrize(
     ("margin", "treatment", "halts"), [(None, 0.005, False), (0.05, 0.04, False), (0.02, 0.04, True)]
 )

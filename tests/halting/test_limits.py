@@ -1,5 +1,7 @@
 """A limit in a file means what its writer meant, or is refused."""
 
+from itertools import product
+
 import pytest
 
 from switchback.errors import InputError
@@ -17,8 +19,8 @@ metrics.error = {{ better = "lower", {} }}
 RATE = """series = 'requests_total{code=~"5.."}', per = "requests_total", """
 
 
-def parsed(fields):
-    return parse_experiment(FILE.format(fields).encode(), "x.toml")
+def parsed(fields, name="error"):
+    return parse_experiment(FILE.replace("error", name).format(fields).encode(), "x.toml")
 
 
 @pytest.mark.parametrize(
@@ -38,7 +40,8 @@ def test_a_limit_is_read_in_the_metrics_units(fields, limit):
 
 
 def test_a_rate_cannot_have_a_limit_that_it_never_reaches():
-    with pytest.raises(InputError, match='write halt_above = "5%"'):
-        parsed(RATE + "halt_above = 5")
-    (note,) = parsed("halt_above = 5").notes
+    for source, limit in product((RATE, ""), (1, 5)):
+        with pytest.raises(InputError, match=f'write halt_above = "{limit}%"'):
+            parsed(f"{source}halt_above = {limit}")
+    (note,) = parsed("halt_above = 5", "failed").notes
     assert 'write halt_above = "5%"' in note

@@ -33,6 +33,7 @@ from switchback.errors import InputError, SwitchbackError
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import UNITS_US, format_duration, format_second
 from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US, Metric
+from switchback.schedule.shares import WIDEST_MARGIN
 from switchback.spans import minus, union
 from switchback.wire.limits import MAX_CANDIDATES, NAME_PATTERN
 from switchback.wording.format import size
@@ -361,6 +362,12 @@ def _effect(text: str, past: _Past) -> float:
     if not 0 < size < math.inf:
         raise InputError(
             f"--effect {text[:40]!r} is not a size above 0. Write 0.5 in the metric's units, or 2%."
+        )
+    is_share = past.counts.any() and ((past.sums >= 0) & (past.sums <= past.counts)).all()
+    if is_share and size >= WIDEST_MARGIN and not text.strip().endswith("%"):
+        raise InputError(
+            f"This metric is a share from 0 to 1, so --effect {size:g} is half of it or more. Write "
+            f"{size / 100:g} for that many percentage points, or {size:g}% for that much of its level."
         )
     return size
 

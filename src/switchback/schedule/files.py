@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, TypeVar, get_args
 import msgspec
 
 from switchback.errors import InputError
-from switchback.schedule import halt_limits, rules
+from switchback.schedule import rules, shares
 from switchback.schedule.assignment import Coin
 from switchback.schedule.durations import format_duration, format_instant, instant_us, parse_duration_us
 from switchback.schedule.experiment import (
@@ -102,7 +102,7 @@ def parse_experiment(content: bytes, source: str) -> ExperimentFile:
         experiment = _experiment(fields)
         rules.check(experiment)
         for name, metric in experiment.metrics.items():
-            halt_limits.check(name, metric)
+            shares.check(name, metric)
         if webhook := _typed("webhook", fields.get("webhook", ""), str):
             rules.check_webhook(webhook)
     except InputError as error:
@@ -202,7 +202,7 @@ def _notes(experiment: Experiment, duration_us: int) -> list[str]:
             f"{format_duration(runs_us)} and ends at {format_instant(experiment.end_us)}. "
             f"For one more pair, use {format_duration(runs_us + 2 * experiment.block_us)}."
         )
-    return [*notes, *(note for each in experiment.metrics.items() for note in halt_limits.notes(*each))]
+    return [*notes, *(note for each in experiment.metrics.items() for note in shares.notes(*each))]
 
 
 def _check_known(prefix: str, table: dict[str, Any], known: Collection[str]) -> None:
@@ -401,7 +401,7 @@ def _metric(field: str, value: Any) -> Metric:
         else None,
     )
     limits = {
-        key: number(key) if given is None else halt_limits.from_percent(field, key, metric, given)
+        key: number(key) if given is None else shares.from_percent(field, key, metric, given)
         for key, given in percents.items()
     }
     return msgspec.structs.replace(metric, **limits)

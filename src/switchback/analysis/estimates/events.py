@@ -17,6 +17,7 @@ BUCKET = 1 / 32
 """Of a value. No bucket is wider."""
 MOST = 0.9
 """Of a metric's values and blocks. So many tell what kind of metric it is."""
+NEARLY_ALL = 0.999
 
 
 class Events:
@@ -69,6 +70,17 @@ class Events:
         ceiling = 100.0 if in_percent else 1.0
         # Two counters that are read a moment apart can give a little over the whole.
         return ceiling if highest <= ceiling * (1 + BUCKET) else None
+
+    @property
+    def are_fractions(self) -> bool:
+        """Nearly every value is from 0 to 1, and so are most blocks of each arm."""
+        histograms, means = self._series.histograms, ratio(self._sums, self.trials)
+        by_arm = (means[(self.trials > 0) & (self._arms == arm)] for arm in (0, 1))
+        highest = [float(np.quantile(each, MOST)) for each in by_arm if each.size]
+        highest += (
+            [overall_quantile(histograms, NEARLY_ALL)] if histograms and not self._series.metric.per else []
+        )
+        return self.never_negative and bool(highest) and max(highest) <= 1 + BUCKET
 
     @property
     def size(self) -> float:

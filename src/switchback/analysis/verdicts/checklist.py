@@ -35,6 +35,7 @@ OF_THE_RUN = (
     "harm_watch",
     "applied",
     "units",
+    "margins",
     "vanished",
     "edits",
     "earlier_looks",

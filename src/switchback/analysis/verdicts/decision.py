@@ -14,6 +14,7 @@ from switchback.analysis.verdicts.checklist import OF_STATUS, PASSED, Case, coul
 from switchback.analysis.verdicts.forecast import needed_pairs, remedy_for, waiting_steps
 from switchback.analysis.verdicts.guardrails import as_guardrail, conclude
 from switchback.analysis.verdicts.losses import unless_explained
+from switchback.analysis.verdicts.margins import without_false_margins
 from switchback.analysis.verdicts.rows import (
     Trust,
     allowing_for_loss,
@@ -55,6 +56,7 @@ def analyze(table: Table, of_file: bool = False) -> Results:
 
 def case_of(table: Table, of_file: bool = False) -> Case:
     """With the checks that need only the table."""
+    table, margins = without_false_margins(table)
     look = Look(final=table.stage == "planned_end", of_primary=True)
     statistics = sum(1 + len(series.metric.quantiles) for series in table.series.values())
     guardrail_look = Look(look.final, 1 / max(statistics - 1, 1))
@@ -107,7 +109,7 @@ def case_of(table: Table, of_file: bool = False) -> Case:
         longest_hold_left_us=table.longest_hold_left_us,
         metrics=(primary, *guardrails),
     )
-    case = Case(results, conclusion, {})
+    case = Case(results, conclusion, {"margins": margins})
     return case.checked(**check_unseen(measure, primary, of_file)) if case.verdict in SHIPPABLE else case
 
 

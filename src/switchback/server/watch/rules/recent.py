@@ -147,10 +147,9 @@ class RecentBlocks:
 
 def _accepted(signal: Signal, sums: Floats, counts: Floats, usual: Floats | float) -> Floats:
     """A change that is no harm, however many times the usual level it is."""
-    is_rare_share = signal.sign > 0 and ((sums % 1 == 0) & (sums <= counts)).all()
-    return np.asarray(
-        np.maximum(signal.margin + signal.margin_share * np.abs(usual), LEAST_SHARE_CHANGE * is_rare_share)
-    )
+    is_share = bool(((sums % 1 == 0) & (sums <= counts)).all())
+    margin = signal.margin * (not (signal.doubts_margin and is_share)) + signal.margin_share * np.abs(usual)
+    return np.asarray(np.maximum(margin, LEAST_SHARE_CHANGE * (is_share and signal.sign > 0)))
 
 
 def _bad_blocks(signal: Signal, values: Floats) -> tuple[Flags, Flags]:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from switchback.ledger.fold import infinities_of, presence_of, squares_of
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.shares import has_doubtful_margin
 from switchback.schedule.versions import Trip
 from switchback.wire.labels import MARK
 
@@ -44,6 +45,8 @@ class Signal(NamedTuple):
     margin: float = 0
     margin_share: float = 0
     """The harm that the user accepts, in the metric's units or as a share of what is usual."""
+    doubts_margin: bool = False
+    """The first of those does not hold if the metric turns out to be a share. See `schedule.shares`."""
     is_spread: bool = False
     """An agent makes its values, by sharing out a counter's increase."""
     only_clears: bool = False
@@ -99,7 +102,8 @@ def signals_of(experiment: Experiment) -> list[Signal]:
             signals.append(Signal(Trip(metric=name, rule="halt_below"), -1, *parts, metric.halt_below))
         if experiment.auto_halt and metric.gauge != "sum":
             default = Signal(Trip(metric=name, rule="twice_as_bad"), worse, *parts, margin=metric.margin or 0)
-            signals.append(default._replace(margin_share=(metric.margin_percent or 0) / 100))
+            share, doubts = (metric.margin_percent or 0) / 100, has_doubtful_margin(name, metric)
+            signals.append(default._replace(margin_share=share, doubts_margin=doubts))
     signals = [each._replace(is_spread=bool(experiment.metrics[each.trip.metric].per)) for each in signals]
     watched = dict.fromkeys(part for signal in signals for part in (signal.top, signal.bottom) if part)
     promised = {name: metric for name, metric in experiment.metrics.items() if not metric.implied}

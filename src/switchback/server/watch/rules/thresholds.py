@@ -54,6 +54,7 @@ class Thresholds:
         self._margin, self._margin_share = (
             np.array([(s.margin, s.margin_share) for s in signals]).reshape(-1, 2).T
         )
+        self._doubts_margin = np.array([signal.doubts_margin for signal in signals], bool)
         self.usual = self.threshold = self.gap = np.full(shape, np.nan)
         """As last set. The gap is between the other two, and at least `LEAST_GAP`."""
         self._sums, self._pending = np.zeros((4, *shape)), np.zeros((4, *shape))
@@ -216,7 +217,8 @@ class Thresholds:
         self._factor = np.where(self.traffic, traffic.by_signal(traffic.factor), FACTOR)
         self._factor[self.wary] **= 1 / 3
         usual, threshold = self._against_peers(usual, self._times_as_bad(lenient.clip(0), self._factor))
-        accepted = self.sign * usual + self._margin + self._margin_share * np.abs(usual)
+        margin = self._margin * ~(self._doubts_margin & self.is_share)
+        accepted = self.sign * usual + margin + self._margin_share * np.abs(usual)
         threshold = np.where(self._signed, np.nan, self.sign * np.maximum(self.sign * threshold, accepted))
         threshold = np.where(np.isnan(self.limit), threshold, self.limit)
         threshold[self._infinite & treated[:, None] & np.isnan(threshold)] = MOST_INFINITE
