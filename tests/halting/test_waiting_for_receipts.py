@@ -1,5 +1,6 @@
 """How long `halt` waits, and which answer it then gives, on a clock that the test moves."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
@@ -7,6 +8,10 @@ import pytest
 from switchback.api.checks import Exposure
 from switchback.cli import after_halt
 from switchback.errors import UnavailableError
+from switchback.server.results.halted import exposures_of
+from tests.halting.test_pause import serving
+from verification.simulation.loop import simulated
+from verification.simulation.pausing import _reports
 
 NO_OWNER = Exposure("cluster", "a", "a", "No working owner answered for a.", pending=True)
 NO_AGENT = Exposure("cache", "a", "pool", "No agent is connected.", pending=True)
@@ -74,3 +79,17 @@ def test_an_agent_has_time_to_reach_the_new_owner(halt):
 )
 def test_what_stays_away_is_named_in_time(halt, answer, kinds, after_s):
     assert halt(answer) == (kinds, pytest.approx(after_s, abs=0.41))
+
+
+@simulated
+async def test_the_answer_is_not_final_while_two_servers_report_one_shard():
+    world, app, _ = await serving(1)
+    app.process.pause()
+    pause = await world.users.pause("alpha")
+    await asyncio.sleep(20)
+    server = world.install.machines["s1"].server
+    catalog, reports = server.core.catalog, await _reports(server)
+    for times in 1, 2:
+        found = exposures_of(catalog, catalog.records["alpha"], reports * times, pause)
+        assert [(each.kind, each.pending) for each in found] == [("nodes", times == 2)]
+    app.process.resume()

@@ -1,7 +1,7 @@
 """What the servers' reports show to be left of halted, paused or ended experiments."""
 
 import shlex
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from switchback.api.checks import Exposure
 from switchback.api.status import Concern
 from switchback.clock import SECOND_US
+from switchback.ledger.shards import cluster_of
 from switchback.schedule.durations import format_instant
 from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import LEASE_RANGE_US
@@ -46,7 +47,10 @@ def exposures_of(
     if now is None:
         text = "This server does not know fleet time, so it can take no receipt."
         return [Exposure("cluster", "", "", text, True), *(replace(each, pending=False) for each in found)]
-    return found
+    # An owner that has just woken still reports the shards that it lost, so their nodes are counted twice.
+    owners = Counter(shard for each in reports if each.server.works for shard in each.server.shards)
+    moving = {cluster_of(shard) for shard, count in owners.items() if count > 1}
+    return [replace(each, pending=True) if each.cluster in moving else each for each in found]
 
 
 def _unknown_now_us(record: ExperimentRecord, pause: Pause | None) -> int:
