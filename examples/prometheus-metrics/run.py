@@ -9,12 +9,12 @@ import asyncio
 import contextlib
 import itertools
 import json
+import math
 import os
 import subprocess
 import sys
 import tempfile
 import time
-from datetime import UTC, datetime
 from pathlib import Path
 
 import aiohttp
@@ -24,6 +24,7 @@ from switchback.deploy.ports import free_ports
 BIN = Path(sys.executable).parent
 CLUSTERS, PODS, REQUESTS_PER_S = ("east", "west"), 3, 60
 BLOCK_S, BLOCKS, TRUTH_MS = 6, 20, -20
+WARM_UP_S = 4
 POD_READY_S, REPLACED_S = 10, 4
 """A pod is replaced this far into each block. At random times, one arm would now and then lose more."""
 SAMPLES_WITHIN = {"prometheus": "5s", "victoria-metrics": "20s"}
@@ -32,7 +33,7 @@ SAMPLES_WITHIN = {"prometheus": "5s", "victoria-metrics": "20s"}
 EXPERIMENT = """
 name = "batching"
 clusters = ["east", "west"]
-start = {start}
+start = "now"
 block = "6s"
 washout = "3s"
 duration = "120s"
@@ -42,8 +43,8 @@ hold = "none"
 settles_within = "3s"
 
 [arms]
-control = {{ batch_window_ms = 30 }}
-treatment = {{ batch_window_ms = 10 }}
+control = { batch_window_ms = 30 }
+treatment = { batch_window_ms = 10 }
 
 [metrics.latency_ms]
 better = "lower"
@@ -56,10 +57,23 @@ def switchback(*arguments: object) -> str:
     return subprocess.check_output([BIN / "switchback", *map(str, arguments)], text=True)
 
 
+def has_node(cluster: str) -> bool:
+    """The command fails until a node has named the cluster."""
+    done = subprocess.run([BIN / "switchback", "nodes", cluster, "--json"], capture_output=True)
+    return done.returncode == 0 and bool(json.loads(done.stdout))
+
+
+def create(file: Path) -> float:
+    """Return the start that the server chose."""
+    file.write_text(EXPERIMENT)
+    print(switchback("create", file), end="", file=sys.stderr)
+    return json.loads(switchback("schedule", "batching", "--json"))["start_us"] / 1e6
+
+
 class Fleet(contextlib.ExitStack):
     def __init__(self, folder: Path) -> None:
         super().__init__()
-        self.folder, self.replaced = folder, 0
+        self.folder, self.replaced, self.end_s = folder, 0, math.inf
         self.listed: dict[int, tuple[str, subprocess.Popen]] = {}
         self.serving: dict[str, list[int]] = {cluster: [] for cluster in CLUSTERS}
 
@@ -118,7 +132,7 @@ class Fleet(contextlib.ExitStack):
         self._list_pods()
         self.replaced += 1
 
-    async def send_traffic(self, session: aiohttp.ClientSession, until_s: float) -> None:
+    async def send_traffic(self, session: aiohttp.ClientSession) -> None:
         """At a fixed rate, whatever the answers do."""
 
         async def search(port: int) -> None:
@@ -127,7 +141,7 @@ class Fleet(contextlib.ExitStack):
 
         async with asyncio.TaskGroup() as tasks:
             due_s, turns = time.time(), itertools.cycle(range(PODS))
-            while (due_s := due_s + 1 / REQUESTS_PER_S) < until_s:
+            while (due_s := due_s + 1 / REQUESTS_PER_S) < self.end_s:
                 await asyncio.sleep(due_s - time.time())
                 turn = next(turns)
                 for ports in self.serving.values():
@@ -149,14 +163,17 @@ async def experiment(fleet: Fleet, store: str) -> None:
         fleet.drive(cluster)
     async with aiohttp.ClientSession() as session:
         await asyncio.gather(*(fleet.add_pod(session, cluster) for cluster in CLUSTERS * PODS))
-        start_s, file = int(time.time()) + 8, fleet.folder / "batching.toml"
-        file.write_text(EXPERIMENT.format(start=datetime.fromtimestamp(start_s, UTC).isoformat()))
-        print(switchback("create", file), end="", file=sys.stderr)
+        async with asyncio.timeout(90):
+            while not all(map(has_node, CLUSTERS)):
+                await asyncio.sleep(0.2)
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(fleet.send_traffic(session))
+            await asyncio.sleep(WARM_UP_S)
+            start_s = await asyncio.to_thread(create, fleet.folder / "batching.toml")
+            fleet.end_s = start_s + BLOCKS * BLOCK_S
             for block in range(BLOCKS):
                 cluster = CLUSTERS[block // 2 % len(CLUSTERS)]
                 tasks.create_task(fleet.replace_pod(session, cluster, start_s + block * BLOCK_S + REPLACED_S))
-            await fleet.send_traffic(session, start_s + BLOCKS * BLOCK_S)
 
 
 def run(folder: Path, store: str) -> tuple[dict, str]:

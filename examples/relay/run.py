@@ -14,7 +14,6 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from datetime import UTC, datetime
 from http.client import HTTPConnection
 from pathlib import Path
 from random import Random
@@ -23,14 +22,15 @@ from statistics import fmean
 BIN = Path(sys.executable).parent
 ROOT = Path(__file__).resolve().parents[2]
 BLOCK_S, BLOCKS, PROCESSES = 2, 32, 4
-LEAD_S = 12
+WARM_UP_S = 12
+"""Searches are drawn from this long before the start. Those that are already past are left out."""
 SEARCHES_PER_S = 8
 """On each process, at random times, whatever its answers take. They are the same times in every run."""
 
 EXPERIMENT = f"""
 name = "pool"
 clusters = ["web-01"]
-start = START
+start = "now"
 block = "{BLOCK_S}s"
 washout = "500ms"
 duration = "{BLOCKS * BLOCK_S}s"
@@ -70,24 +70,41 @@ def build_java(folder: Path) -> list[str]:
 BUILDS = {"go": build_go, "java": build_java}
 
 
+def start_service(program: list[str], stack: ExitStack) -> tuple[subprocess.Popen, HTTPConnection]:
+    service = stack.enter_context(subprocess.Popen(program, stdout=subprocess.PIPE, text=True))
+    stack.callback(service.terminate)
+    return service, HTTPConnection(service.stdout.readline().strip())
+
+
+def has_node(cluster: str) -> bool:
+    """The command fails until a node has named the cluster."""
+    done = subprocess.run([BIN / "switchback", "nodes", cluster, "--json"], capture_output=True)
+    return done.returncode == 0 and bool(json.loads(done.stdout))
+
+
 def call_service(
-    program: list[str], due_s: float, lives_until_s: list[float], random: Random
+    program: list[str], first: tuple[subprocess.Popen, HTTPConnection], start_s: float, number: int
 ) -> list[tuple[float, float]]:
-    """Run one process after another, and search on each. Returns each search's end and its milliseconds."""
-    searches = []
-    for until_s in lives_until_s:
-        with subprocess.Popen(program, stdout=subprocess.PIPE, text=True) as service:
-            try:
-                connection = HTTPConnection(service.stdout.readline().strip())
-                while time.time() < until_s:
-                    connection.request("GET", "/search")
-                    (answer := connection.getresponse()).read()
-                    took_ms = float(answer.headers["Server-Timing"].partition("dur=")[2])
-                    searches.append((time.time(), took_ms))
-                    due_s += random.expovariate(SEARCHES_PER_S)
-                    time.sleep(max(0, due_s - time.time()))
-            finally:
-                service.terminate()
+    """Search on one process, and then on its replacement. Returns each search's end and its milliseconds."""
+
+    def search(connection: HTTPConnection, until_s: float) -> None:
+        nonlocal due_s
+        while time.time() < until_s:
+            connection.request("GET", "/search")
+            (answer := connection.getresponse()).read()
+            searches.append((time.time(), float(answer.headers["Server-Timing"].partition("dur=")[2])))
+            due_s += random.expovariate(SEARCHES_PER_S)
+            time.sleep(max(0, due_s - time.time()))
+
+    searches, random, due_s, duration_s = [], Random(number), start_s - WARM_UP_S, BLOCKS * BLOCK_S
+    while due_s < time.time():
+        due_s += random.expovariate(SEARCHES_PER_S)
+    service, connection = first
+    search(connection, start_s + (0.6 + number / 20) * duration_s)
+    service.terminate()
+    service.wait()
+    with ExitStack() as stack:
+        search(start_service(program, stack)[1], start_s + duration_s + 1)
     return searches
 
 
@@ -102,16 +119,19 @@ def run(language: str, folder: Path, stack: ExitStack) -> tuple[dict, str]:
     program = BUILDS[language](folder)
     stack.callback(switchback, "down", folder / "install")
     switchback("up", folder / "install")
-    relay, start_s, duration_s = start_relay(), int(time.time()) + LEAD_S, BLOCKS * BLOCK_S
-    file = folder / "pool.toml"
-    file.write_text(EXPERIMENT.replace("START", datetime.fromtimestamp(start_s, UTC).isoformat()))
+    relay, services = start_relay(), [start_service(program, stack) for _ in range(PROCESSES)]
+    deadline_s = time.monotonic() + 90
+    while not has_node("web-01"):
+        if time.monotonic() > deadline_s:
+            sys.exit("The relay did not join within 90 s.")
+    (file := folder / "pool.toml").write_text(EXPERIMENT)
     print(switchback("create", file), end="", file=sys.stderr)
+    start_s, duration_s = (
+        json.loads(switchback("schedule", "pool", "--json"))["start_us"] / 1e6,
+        BLOCKS * BLOCK_S,
+    )
     with ThreadPoolExecutor(PROCESSES) as pool:
-        lives = [[start_s + (0.6 + n / 20) * duration_s, start_s + duration_s + 1] for n in range(PROCESSES)]
-        callers = [
-            pool.submit(call_service, program, start_s - LEAD_S, each, Random(n))
-            for n, each in enumerate(lives)
-        ]
+        callers = [pool.submit(call_service, program, each, start_s, n) for n, each in enumerate(services)]
         time.sleep(max(0, start_s + 0.3 * duration_s - time.time()))
         print("Killing the relay, and starting another.", file=sys.stderr)
         relay.kill()

@@ -20,7 +20,7 @@ from pathlib import Path
 import numpy as np
 import redis
 from deployment import Processes, program, until
-from run import BIN, ZIPF
+from run import BIN, ZIPF, has_node
 from run import switchback as command
 
 import switchback
@@ -104,6 +104,7 @@ def run(folder: Path, seed: int, duration: str, html: Path | None) -> dict:
         for cluster in CLUSTERS:
             url, caches[cluster] = start_cache(processes, POLICIES["control"])
             processes.start(BIN / "switchback", "agent", "--cluster", cluster, "--valkey", url, stderr=log)
+        asyncio.run(until(lambda: all(map(has_node, CLUSTERS)), "An agent did not join"))
         hits, done = Counter(), threading.Event()
         (serving := threading.Thread(target=serve, args=(caches, seed, hits, done))).start()
         processes.callback(serving.join)

@@ -15,7 +15,6 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -30,7 +29,7 @@ ZIPF = 0.9
 EXPERIMENT = """
 name = "eviction"
 clusters = ["cache-01"]
-start = {start}
+start = "now"
 block = "{block_s}s"
 washout = "{washout_s}s"
 duration = "{duration_s}s"
@@ -79,14 +78,26 @@ def switchback(*arguments: object) -> str:
     return subprocess.check_output([BIN / "switchback", *map(str, arguments)], text=True)
 
 
+def has_node(cluster: str) -> bool:
+    """The command fails until a node has named the cluster."""
+    done = subprocess.run([BIN / "switchback", "nodes", cluster, "--json"], capture_output=True)
+    return done.returncode == 0 and bool(json.loads(done.stdout))
+
+
+def create(file: Path) -> float:
+    """Return the start that the server chose."""
+    print(switchback("create", file), end="", file=sys.stderr)
+    return json.loads(switchback("schedule", "eviction", "--json"))["start_us"] / 1e6
+
+
 async def send_traffic(
-    session: aiohttp.ClientSession, copies: list[Deployment], size: Size, seed: int, until_s: float
+    session: aiohttp.ClientSession, copies: list[Deployment], size: Size, seed: int, ended: asyncio.Event
 ) -> None:
     """At a fixed rate, whatever the answers do."""
     random, due_s = np.random.default_rng(seed), time.time()
     popularity = np.cumsum(np.arange(1, size.routes + 1) ** -ZIPF)
     async with asyncio.TaskGroup() as tasks:
-        while due_s < until_s:
+        while not ended.is_set():
             ranks = popularity.searchsorted(random.random(ROUTES_A_SEARCH) * popularity[-1])
             query = {"region": REGIONS[random.integers(3)], "routes": ",".join(map(str, ranks.tolist()))}
             for index in random.permutation(len(copies)):
@@ -115,11 +126,9 @@ async def experiment(processes: Processes, size: Size, seed: int) -> dict[str, d
         stderr=processes.enter_context((processes.folder / "agent.log").open("w")),
     )
 
-    start_s, duration_s = int(time.time()) + size.warm_up_s + 5, size.blocks * size.block_s
-    fields = {"start": datetime.fromtimestamp(start_s, UTC).isoformat(), "duration_s": duration_s}
-    file = processes.folder / "eviction.toml"
-    file.write_text(EXPERIMENT.format_map(size._asdict() | fields | {"seed": seed}))
-    print(switchback("create", file), end="", file=sys.stderr)
+    await until(lambda: has_node("cache-01"), "The agent did not join")
+    duration_s, file, ended = size.blocks * size.block_s, processes.folder / "eviction.toml", asyncio.Event()
+    file.write_text(EXPERIMENT.format(duration_s=duration_s, seed=seed, **size._asdict()))
 
     async def at(share: float, news: str) -> None:
         await asyncio.sleep(start_s + share * duration_s - time.time())
@@ -127,7 +136,9 @@ async def experiment(processes: Processes, size: Size, seed: int) -> dict[str, d
 
     async with aiohttp.ClientSession(raise_for_status=True) as session:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(send_traffic(session, copies, size, seed, start_s + duration_s))
+            tasks.create_task(send_traffic(session, copies, size, seed, ended))
+            await asyncio.sleep(size.warm_up_s)
+            start_s = await asyncio.to_thread(create, file)
             await at(0, "The experiment has begun.")
             before = [await copy.totals(session) for copy in fixed]
             await at(0.3, "Deploying the service, one pod at a time.")
@@ -135,6 +146,8 @@ async def experiment(processes: Processes, size: Size, seed: int) -> dict[str, d
             await at(0.6, "Killing a primary.")
             for copy in copies:
                 copy.crash_a_primary()
+            await at(1, "The experiment has ended.")
+            ended.set()
         after = [await copy.totals(session) for copy in fixed]
     (processes.folder / "answers.json").write_text(json.dumps(flipped.answers))
     await until(lambda: all(copy.has_failed_over() for copy in copies), "A replica did not take over")

@@ -9,6 +9,7 @@ import pyarrow.parquet
 import pytest
 
 from tests.agent.rig import ROOT
+from verification.harness.margins import Limit
 
 LOOKUPS, METRICS = 40, ("metrics.latency_ms", "metrics.hit")
 KEPT_MS = 1950, 4050
@@ -82,11 +83,11 @@ def test_lru_against_lfu_agrees_with_the_service_s_answers_and_with_servers_that
     hit, latency = report["estimates"]["hit"], report["estimates"]["latency_ms"]
     assert pytest.approx([hit["effect"], latency["effect"]]) in recounted_effects(tmp_path), printed
     assert hit["truth"] > 0 and hit["effect"] > 0, printed
-    assert abs(hit["effect"] - hit["truth"]) < COPIES_DIFFER + hit["high"] - hit["low"], printed
+    assert abs(hit["effect"] - hit["truth"]) < Limit(COPIES_DIFFER + hit["high"] - hit["low"]), printed
 
 
 def test_the_best_of_three_policies_wins_and_ships_though_a_server_is_killed():
     command = [sys.executable, ROOT / "examples/valkey/candidates.py", "--short", "--json"]
     report = json.loads(printed := subprocess.check_output(command, text=True))
     assert (report["winner"], report["verdict"]) == (report["true_winner"], "better"), printed
-    assert abs(report["effect"] - report["truth"][report["winner"]]) < COPIES_DIFFER, printed
+    assert abs(report["effect"] - report["truth"][report["winner"]]) < Limit(COPIES_DIFFER), printed

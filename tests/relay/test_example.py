@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from verification.harness.go import ROOT
+from verification.harness.margins import Limit
 
 
 @pytest.mark.parametrize("language", ["go", "java"])
@@ -23,6 +24,6 @@ def test_a_service_gets_the_right_verdict_through_a_relays_crash_and_a_deploy(la
     assert not any(report["unstamped"][13:19])  # From then until the deploy.
     assert set(report["unrelayed"]) <= {9, 10, 11, 12}  # The truth may leave out no others.
     assert (report["missing"], report["deaths"], report["audit_ok"]) == ([], 0, True)
-    assert report["effect"] == pytest.approx(report["truth"], rel=0.2)
+    assert abs(report["effect"] - report["truth"]) <= Limit(0.2 * abs(report["truth"]))
     # Each of four callers may have a search under way at both ends of the experiment.
-    assert abs(sum(report["counts"].values()) - report["served"]) <= 2 * 4
+    assert abs(sum(report["counts"].values()) - report["served"]) <= Limit(2 * 4)

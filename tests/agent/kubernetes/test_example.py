@@ -4,6 +4,7 @@ import sys
 
 from examples.kubernetes.run import REQUESTS_PER_S
 from tests.agent.rig import ROOT
+from verification.harness.margins import Limit
 
 
 def test_an_autoscalers_saving_agrees_with_namespaces_that_never_flip():
@@ -14,4 +15,4 @@ def test_an_autoscalers_saving_agrees_with_namespaces_that_never_flip():
     assert report["audit_ok"] and cost["truth"] < 0 and cost["effect"] < 0, printed
     # Replicas are whole, so the interval can have no width.
     one_replica = 1000 / REQUESTS_PER_S
-    assert abs(cost["effect"] - cost["truth"]) < one_replica + cost["high"] - cost["low"], printed
+    assert abs(cost["effect"] - cost["truth"]) < Limit(one_replica + cost["high"] - cost["low"]), printed

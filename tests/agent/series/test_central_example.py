@@ -7,6 +7,7 @@ from statistics import median
 import pytest
 
 from tests.agent.rig import ROOT
+from verification.harness.margins import Limit
 
 BY_CHANCE = {"traffic", "missing", "silenced", "carry_over", "previous_arm", "long_holds"}
 """These have false alarms on live noise, at their stated rates."""
@@ -33,9 +34,8 @@ def test_the_verdict_is_right_while_pods_are_replaced():
         assert (
             set(report["failed"]) <= BY_CHANCE | BY_A_STALL and "read its setting back" in report["notes"][0]
         )
-        assert [median(each) for each in report["included"].values()] == pytest.approx(
-            [INCLUDED] * 2, rel=0.1
-        )
+        for arm in "control", "treatment":
+            assert abs(median(report["included"][arm]) - INCLUDED) <= Limit(0.1 * INCLUDED)
         # At ten pairs, twice the interval would still miss one time in a thousand.
-        assert abs(report["effect"] - report["truth"]) < 1.5 * (report["high"] - report["low"])
+        assert abs(report["effect"] - report["truth"]) < Limit(1.5 * (report["high"] - report["low"]))
         assert 3 <= report["vanished"] <= report["replaced"] and report["audit_ok"]
