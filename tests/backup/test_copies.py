@@ -41,7 +41,7 @@ async def test_no_copy_has_a_webhook_and_a_rebuild_says_which_are_gone():
     async def copied(_):
         with LogEnds(packs_of(world.install)) as ends:
             await ends.search()
-        return repr(ends.copy)
+        return repr(ends.copy.entries())
 
     world, experiment = await running(1)
     await on_server(world, lambda server: server.core.catalog.edit(experiment, webhook=WEBHOOK))

@@ -31,7 +31,7 @@ async def running(seed):
     return world, experiment
 
 
-async def rebuilt(world, lost_share):
+async def rebuilt(world, lost_share, accept_loss=False):
     machines = world.install.machines.values()
     names = sorted({pack for machine in machines for pack in machine.disk.durable if pack.startswith("raw")})
     gone = world.random.sample(names, int(len(names) * lost_share))
@@ -40,7 +40,7 @@ async def rebuilt(world, lost_share):
         machine.disk.restore({pack: file for pack, file in machine.disk.durable.items() if pack not in gone})
     await start_empty(world)
     server, doubt = world.install.machines["s1"].server, "disks are lost" * bool(gone)
-    work = from_packs(Operator(server), packs_of(world.install), doubt, bool(gone), "me")
+    work = from_packs(Operator(server), packs_of(world.install), doubt, accept_loss or bool(gone), "me")
     return server, await server.process.spawn(work)
 
 
@@ -70,7 +70,7 @@ async def test_a_run_whose_last_edit_reached_no_pack_is_halted_before_that(monke
         assert await world.users.write("edit", replace(experiment, treatment={"alpha": "newer"}))
         await asyncio.sleep(10)
     edit = world.records()[0].versions[-1]
-    _, found = await rebuilt(world, 0)
+    _, found = await rebuilt(world, 0, accept_loss=True)
     assert found.outdated == ["alpha"] and world.records()[0].halted_us <= experiment.start_of(
         edit.first_block
     )

@@ -54,7 +54,7 @@ async def lose_etcd(world: World) -> None:
 def equip(machine: Machine) -> Retention:
     """With what `server.app` runs beside the core."""
     install, server, core = machine.install, machine.server, machine.server.core
-    copier = Copier(core.catalog, server.meta, server.store, lambda: core.is_senior)
+    copier = Copier(core.catalog, server.meta, server.store, lambda: core.is_senior, server.store.losses)
     keeper = Retention(server.meta, server.store, core.time.now, machine.clock.monotonic_us)
     install.evidence.deleted.append(deleted := SimulatedDisk(install.random))
 

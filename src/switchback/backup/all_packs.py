@@ -33,6 +33,10 @@ class AllPacks(ABC):
         """By pack and then by holder, as last listed."""
         self.lost: set[Ref] = set()
         """Those that were asked for."""
+        self.damaged: dict[str, Spans] = {}
+        """Of the packs that `wholes` has read through: what was stored once, and has no good copy now."""
+        self._once_good: dict[str, Spans] = {}
+        """What a holder has found damaged."""
         self._writer = writer
         self._own: set[str] = set()
         """The packs that it has written."""
@@ -78,13 +82,16 @@ class AllPacks(ABC):
     async def wholes(self, pack: str) -> AsyncIterator[tuple[Ref, bytes]]:
         """Each good segment once, in no order. In place of a list of parts comes what they make."""
         seen: Spans = ()
-        for holder, good in list(self.held[pack].items()):
+        held = dict(self.held[pack])
+        for holder, good in held.items():
             for span in minus(good, seen):
                 async for window in packs.walk(pack, span, partial(self._read, holder, pack)):
                     seen = union(seen, window.good)
                     for ref, segment in _frames_in(pack, window):
                         with suppress(LostLinkError):
                             yield ref, await get_whole(self, ref) if parts_in(segment) else segment
+        if damaged := minus(union(self._once_good.get(pack, ()), *held.values()), seen):
+            self.damaged[pack] = damaged
 
 
 def _frames_in(pack: str, window: packs.Window) -> Iterator[tuple[Ref, bytes]]:
@@ -118,6 +125,8 @@ class OnDisks(AllPacks):
             self._cursors[name] = page.run, page.cursor
             for pack, copy in page.copies.items():
                 self.held.setdefault(pack, {})[name] = copy.good
+                if copy.damaged:
+                    self._once_good[pack] = union(self._once_good.get(pack, ()), copy.damaged)
             if page.unread:
                 await asyncio.sleep(_LIST_AGAIN_S)
             elif not page.more:

@@ -130,7 +130,13 @@ def _check_no_node_got_in(outcome: Outcome) -> None:
 
 
 async def finish(
-    target: Servers, begun: Outcome, snapshot: Snapshot, by: str, detail: str, opened: int | None = None
+    target: Servers,
+    begun: Outcome,
+    snapshot: Snapshot,
+    by: str,
+    detail: str,
+    opened: int | None = None,
+    known_damage: Mapping[str, int] = {},
 ) -> None:
     """`begun` is what `begin` returned. `opened` is the opening to keep, if any."""
     state, guard = restoration_in(begun), {RESTORE: begun.revision_of(RESTORE)}
@@ -146,7 +152,8 @@ async def finish(
     last[RETENTION] = msgspec.msgpack.encode(policy)
     done = replace(state, done=True, opened=opened)
     entries = {key: (0, value) for key, value in (put | last | restoration_puts(done)).items()}
-    await store_copy(target.put, MetadataCopy(state.revisions_before, state.at_us, entries, policy.period))
+    copy = MetadataCopy(state.revisions_before, state.at_us, entries, policy.period)
+    await store_copy(target.put, replace(copy, known_damage=dict(known_damage)))
     if (
         restoration_in(await target.transact(expect=guard, put=last | restoration_puts(done), read=[RESTORE]))
         != done

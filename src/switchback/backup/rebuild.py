@@ -1,14 +1,22 @@
 """Making an install's metadata anew from its packs, when etcd is lost and they are not.
 
 If every acknowledged step still has a copy, the logs go on from their ends and experiments keep running.
-Otherwise a seal may have been published that no pack has, so the rebuild goes on as a restore does.
+Otherwise a seal may have been published that no pack has, so the rebuild goes on as a restore does. It does
+that only at the operator's word. Without that, any of these doubts makes it refuse:
+
+1. Disks are empty that could have had an acknowledged step's only copies.
+2. A log cannot be replayed to its end.
+3. A published seal or a receipt lies past a log's end. Such seals are kept.
+4. A pack has lost bytes, and no server has copied all the metadata since it knew of that.
+5. A log rests on a version of an experiment that no copy has.
+
+`new_history` has the rules for where the install then begins.
 """
 
 import asyncio
 import contextlib
 import re
-from collections.abc import Iterator, Mapping, Sequence
-from sys import maxsize
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -16,9 +24,10 @@ from msgspec.structs import replace
 from switchback.api.backup import Snapshot
 from switchback.backup.all_packs import AllPacks, packs_of
 from switchback.backup.epoch import Ended, new_epoch
-from switchback.backup.log_ends import LogEnds, has_copy, refs_in
+from switchback.backup.found_copies import histories_in
+from switchback.backup.log_ends import LogEnds, refs_in
+from switchback.backup.new_history import Evidence, History, beginning, chosen
 from switchback.backup.open_install import OWNER, Servers, begin, check_releases, finish, keep_removed
-from switchback.backup.relinking import Committed
 from switchback.backup.segments import LOGS_AT_ONCE, each
 from switchback.backup.snapshots import heads_of, histories_of, under
 from switchback.backup.target import Target, insist
@@ -29,33 +38,34 @@ from switchback.deploy.rebuilding import AWAIT_REBUILD, kept_packs
 from switchback.deploy.remote import launcher_state, require_ready
 from switchback.durable import make_folder, write_secret
 from switchback.errors import InputError, UnavailableError
+from switchback.ledger import lost
+from switchback.ledger.ledger import Ledger
 from switchback.ledger.seal import Seal
 from switchback.ledger.shards import END, FIRST, cluster_of, shard_name
 from switchback.log.chain import HEADS, Head, LogWriter, read_reports, read_segment
 from switchback.log.reach import LostLinkError
-from switchback.metadata.store import Entry, Outcome
 from switchback.schedule.durations import format_second
-from switchback.schedule.grants import frozen
 from switchback.schedule.plan import BlockPlan
+from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.layout import Layout, possible_homes
+from switchback.segments.pack import kind_of
 from switchback.segments.store import Ref
 from switchback.server.catalog.catalog import EXPERIMENTS, rollback_puts
 from switchback.server.catalog.copies import HAD_WEBHOOK
 from switchback.server.catalog.restore_state import (
-    MOST_LOST_REVISIONS,
     REBUILD,
     RESTORE,
     RESTORED_FOLDER,
     ROLLBACK,
-    history_begins,
-    ranked,
     restoration_in,
     rollback_in,
 )
 from switchback.server.placement.homes import HOMES
 from switchback.server.settings import AWAIT_RESTORE
+from switchback.spans import end_of
 from switchback.wording.format import listed
 
+_FOLDER = f"({RESTORED_FOLDER}[0-9]+)?"
 _HAS_METADATA = "This install has its metadata, so there is nothing to rebuild. Nothing was changed."
 
 
@@ -70,9 +80,13 @@ class Rebuilt(msgspec.Struct, frozen=True):
     """Experiments whose logs rest on an unconfirmed `create` or `edit` that reached no pack. None runs on."""
     had_webhooks: list[str]
     """No copy has one, so these experiments now lack theirs."""
+    may_lack_changes: bool = False
+    """A damaged pack may have had the last copy of one."""
 
 
-def rebuild(install: Install, accept_loss: bool, by: str, progress: Progress) -> Rebuilt:
+def rebuild(
+    install: Install, accept_loss: bool, by: str, progress: Progress, history: int | None = None
+) -> Rebuilt:
     _start(install)
     with install.locked():
         servers = install.manifest().servers
@@ -96,9 +110,10 @@ def rebuild(install: Install, accept_loss: bool, by: str, progress: Progress) ->
                 doubt = f"{listed(empty)} lost the packs too" if target.layout.is_safe(empty) else ""
                 progress("Reading the packs.")
                 await keep_removed(target, install)
-                folder_us, if_homes = await _enter_folder(target), lost_at_home(target.layout.zones, empty)
+                folder_us = await _enter_folder(target, history)
+                if_homes = lost_at_home(target.layout.zones, empty)
                 return await from_packs(
-                    target, packs_of(target), doubt, accept_loss, by, if_homes, folder_us, progress
+                    target, packs_of(target), doubt, accept_loss, by, if_homes, folder_us, progress, history
                 )
 
         try:
@@ -134,19 +149,22 @@ def _start(install: Install) -> None:
         install.apply(manifest)
 
 
-async def _enter_folder(target: Target) -> int:
-    """Each restore into a bucket has its own. Return its time for the one that was last in use, or else 0."""
+async def _enter_folder(target: Target, history: int | None) -> int:
+    """Each restore into a bucket has its own. Return its time for that of the chosen history, or else 0."""
     if not (bucket := target.bucket):
         return 0
     if (begun := restoration_in(await target.transact(read=[RESTORE]))).backup:
         return begun.folder_us
-    for folder in await insist(bucket.folders):
-        if re.fullmatch(f"({RESTORED_FOLDER}[0-9]+)?", folder):
-            target.bucket = bucket.in_folder(folder)
-            if await has_copy(packs_of(target)):  # A restore that was given up has none.
-                await target.put_back_recent(folder)
-                return int(folder.removeprefix(RESTORED_FOLDER) or 0)
-    return 0
+    folders = [name for name in await insist(bucket.folders) if re.fullmatch(_FOLDER, name)]
+    found: list[tuple[History, str]] = []
+    for folder in folders if len(folders) > 1 else ():
+        target.bucket = bucket.in_folder(folder)
+        found += ((its, folder) for its in await histories_in(packs_of(target)))
+    latest = {its.id: (its, folder) for its, folder in sorted(found, key=lambda one: one[0].last_copy_us)}
+    folder = latest[chosen([its for its, _ in latest.values()], history).id][1] if latest else ""
+    target.bucket = bucket.in_folder(folder)
+    await target.put_back_recent(folder)
+    return int(folder.removeprefix(RESTORED_FOLDER) or 0)
 
 
 def lost_at_home(zones: Mapping[str, str], empty: Sequence[str]) -> str:
@@ -166,129 +184,155 @@ async def from_packs(
     if_homes: str = "",
     folder_us: int = 0,
     progress: Progress = lambda _: None,
+    history: int | None = None,
 ) -> Rebuilt:
     """`doubt` says why an acknowledged step may have no copy left, if one may.
 
     So does `if_homes`, once the install has ever set homes: repair may not have spread a former one's packs.
     """
-    if restoration_in(await target.transact(read=[RESTORE])).done:
+    if (present := restoration_in(await target.transact(read=[RESTORE]))).done:
         raise InputError(_HAS_METADATA)
     with LogEnds(packs) as ends:
-        await ends.search()
-        if (copy := ends.copy) is None:
-            raise InputError(
-                "The packs hold no copy of the metadata, which releases up to 0.7.0 did not make. Restore a "
-                "backup. Or stop the servers, and in each data folder delete await-restore and put the "
-                "metadata back from the folder before-rebuild-*."
-            )
-        logs = _Logs(packs, ends, copy.at_us)
-        await each(logs.add, sorted({*map(cluster_of, ends.shards()), *ends.unnoted_us}), LOGS_AT_ONCE)
-    home_lost = if_homes if HOMES in copy.entries else ""
-    if (doubt := doubt or logs.doubt or home_lost) and not accept_loss:
-        raise InputError(
-            f"Some acknowledged measurements and seals may be gone: {doubt}. Bring back any disk that you "
-            "can. Otherwise give --accept-loss instead, which pauses every run and loses its unsealed "
-            "blocks, as a restore does. The install stays closed."
-        )
-    entries = {key: value for key, (_, value) in copy.entries.items() if not key.startswith(HEADS)}
+        await ends.search(history, present.revisions_before if present.backup else None)
+        entries = {key: value for key, value in ends.copy.entries().items() if not key.startswith(HEADS)}
+        snapshot = Snapshot(install="", restored_us=0, revision=0, at_us=0, entries=entries)
+        logs = _Logs(packs, ends, histories_of(snapshot))
+        await each(logs.add, logs.clusters(), LOGS_AT_ONCE)
+        holes, evidence = ends.holes(), logs.evidence()
+    doubts = [doubt, *sorted(logs.doubts), if_homes * (HOMES in entries)]
+    doubts += [f"no server has all of {listed(holes)}"] * bool(holes)
+    may_lack_changes = any(kind_of(pack) == "kept" for pack in holes)
+    if any(doubts) and not accept_loss:
+        raise InputError(_refusal(list(filter(None, doubts)), may_lack_changes))
     entries |= {HEADS + s: msgspec.msgpack.encode(replace(h, owner=OWNER)) for s, h in logs.heads.items()}
-    copied = Outcome(True, 0, {key: Entry(value, 0) for key, value in entries.items()})
-    before, rollback = restoration_in(copied), rollback_in(copied)
-    revision = history_begins(before, rollback) + 1
-    snapshot = Snapshot(install="", restored_us=0, revision=revision, at_us=logs.end_us, entries=entries)
+    snapshot = replace(snapshot, revision=evidence.first_revision, at_us=logs.end_us)
     begun = await begin(target, REBUILD, snapshot, folder_us)
     now_us, ended = restoration_in(begun).at_us, list[Ended]()
     await target.await_time(now_us)
-    if (granted := ranked(0, before, rollback)) >= now_us:  # Otherwise the time outranks every lost grant.
-        rollback = replace(rollback, rebuilt_before=granted + MOST_LOST_REVISIONS)
+    records, rollback = beginning(evidence, now_us, by)
+    entries |= {EXPERIMENTS + record.name: record.stored() for record in records}
+    if rollback != evidence.rollback:
         entries[ROLLBACK] = rollback_puts(rollback)[ROLLBACK]
-    outdated = sorted(_halt_outdated(snapshot, logs.versions, copy.at_us, by))
     if accept_loss:  # Only the operator knows of a disk that was rolled back.
-        later = await _reports_past(logs.heads, packs, snapshot, copy.revisions_before) if home_lost else {}
-        snapshot, ended = await new_epoch(target, packs, snapshot, now_us, later)
+        snapshot, ended = await new_epoch(target, packs, snapshot, now_us, logs.later_seals)
         await target.await_written_out(progress)
     detail = f"a rebuild, with logs up to {format_second(logs.end_us)}"
-    await finish(target, begun, snapshot, by, detail, None if accept_loss else before.install_epoch)
+    opened = None if accept_loss else evidence.opening.install_epoch
+    known_damage = {pack: end_of(where) for pack, where in packs.damaged.items()}
+    await finish(target, begun, snapshot, by, detail, opened, known_damage)
     hooked = sorted(key.removeprefix(HAD_WEBHOOK) for key, had in under(snapshot, HAD_WEBHOOK).items() if had)
-    experiments = len(under(snapshot, EXPERIMENTS))
-    return Rebuilt(logs.end_us, now_us, experiments, len(heads_of(snapshot)), ended, outdated, hooked)
+    experiments, shards = len(under(snapshot, EXPERIMENTS)), len(heads_of(snapshot))
+    outdated = sorted(evidence.first_unknown_blocks)
+    return Rebuilt(logs.end_us, now_us, experiments, shards, ended, outdated, hooked, may_lack_changes)
+
+
+def _refusal(doubts: Sequence[str], may_lack_changes: bool) -> str:
+    changes = "So may the last changes, such as a revocation, an edit or a halt. " * may_lack_changes
+    more = f", and {len(doubts) - 3:,} more" * (len(doubts) > 3)
+    return (
+        f"Some acknowledged measurements and seals may be gone: {'; '.join(doubts[:3])}{more}. {changes}"
+        "Bring back any disk that you can. Otherwise give --accept-loss instead, which pauses every run and "
+        "loses its unsealed blocks, as a restore does. The install stays closed."
+    )
 
 
 class _Logs:
     """The heads, each proven by a replay."""
 
-    def __init__(self, packs: AllPacks, ends: LogEnds, copied_us: int) -> None:
+    def __init__(self, packs: AllPacks, ends: LogEnds, records: Iterable[ExperimentRecord]) -> None:
         self.heads: dict[str, Head] = {}
-        self.versions: dict[str, int] = {}
-        """By experiment, the latest that a log rests on."""
-        self.end_us = copied_us
-        self.doubt = ""
-        self._packs, self._ends = packs, ends
+        self.later_seals: dict[str, Ref] = {}
+        """By cluster, the last published link, if it lies past the head."""
+        self.end_us = ends.copy.at_us
+        self.doubts: set[str] = set()
+        self._packs, self._ends, self._records = packs, ends, {record.name: record for record in records}
+        self._opening, self._rollback = restoration_in(copied := ends.copy.outcome()), rollback_in(copied)
+        self._shards: dict[str, list[str]] = {}
+        for shard in ends.shards():
+            self._shards.setdefault(cluster_of(shard), []).append(shard)
+        self._last_blocks: dict[str, int] = {}
+        self._first_unknown_blocks: dict[str, int] = {}
+
+    def clusters(self) -> list[str]:
+        """Even one that has no step left may have seals."""
+        named = (cluster for record in self._records.values() for cluster in record.named_clusters())
+        return sorted({*self._shards, *self._ends.unnoted_us, *named})
+
+    def evidence(self) -> Evidence:
+        return Evidence(
+            list(self._records.values()),
+            self._opening,
+            self._rollback,
+            self._ends.last_revision,
+            self._ends.last_revision_of_any,
+            self._last_blocks,
+            self._first_unknown_blocks,
+        )
 
     async def add(self, cluster: str) -> None:
+        shards = self._shards.get(cluster, [])
         try:
-            start = FIRST
-            while start != END:
-                start = await self._add_shard(cluster, start)
+            if shards or cluster in self._ends.unnoted_us:
+                await self._replay(cluster)
         except LostLinkError as error:
-            self.doubt = f"the log of {cluster} cannot be read to its end, since {error}"
-            for shard in (name for name in self._ends.shards() if cluster_of(name) == cluster):
+            self.doubts.add(f"the log of {cluster} cannot be read to its end, since {error}")
+            for shard in shards:
                 try:
                     self.heads[shard] = await self._ends.head(shard)
                 except LostLinkError:
                     self.heads[shard] = await self._ends.remains(shard)
+        reports = self.heads.get(cluster, Head()).reports
+        if later := await self._ends.links.seals_past(self._packs, cluster, reports, self._records):
+            self.doubts.add(f"{cluster} has published seals past the end of its log")
+            self.later_seals[cluster] = later
+        with contextlib.suppress(LostLinkError):
+            await self._note_last_seals(later or reports)
 
-    async def _add_shard(self, cluster: str, start: str) -> str:
-        """Return the end of its range."""
+    async def _replay(self, cluster: str) -> None:
+        ledger = first = await self._add_shard(cluster, FIRST)
+        while ledger.state.end != END:
+            ledger = await self._add_shard(cluster, ledger.state.end)
+            if any(self._is_sealed(tally.plan, first) for tally in ledger.state.tallies):
+                self.doubts.add(f"{cluster} has published seals past the end of one of its shards")
+
+    def _is_sealed(self, plan: BlockPlan, first_shard: Ledger) -> bool:
+        record = self._records.get(plan.experiment)
+        if record is None or plan.block >= record.blocks:
+            return False
+        is_settled = plan.block < lost.first_unsealed(first_shard, plan.experiment)
+        return is_settled and not record.is_lost(first_shard.state.cluster, plan.block)
+
+    async def _add_shard(self, cluster: str, start: str) -> Ledger:
         shard, packs = shard_name(cluster, start), self._packs
         head = self.heads[shard] = await self._ends.head(shard)
-        state = (await LogWriter(shard, head, 0).load(packs)).state
+        state = (ledger := await LogWriter(shard, head, 0).load(packs)).state
         if state.start != start:
             raise LostLinkError(f"no pack has the start of {shard}")
         is_noted = head.tail and (await read_segment(packs, head.tail)).note
         if not is_noted and self._ends.unnoted_us.get(cluster, 0) > state.at_us:
             raise LostLinkError("an earlier release stored its last steps")
-        plans: list[BlockPlan] = state.unsealed()
-        if head.reports:
-            plans += (
-                s.plan for s in (await read_reports(packs, head.reports)).reports if isinstance(s, Seal)
-            )
-        for plan in plans:
-            self.versions[plan.experiment] = max(plan.version, self.versions.get(plan.experiment, 0))
+        # What followed the head before those times is known, and has been given up.
+        since_us = max(self._ends.copy.copied_us(HEADS + shard), self._opening.at_us, self._rollback.at_us)
+        if self._ends.links.goes_on(head.reports, since_us):
+            self.doubts.add(f"{cluster} has committed reports past the end of its log")
+        self._note_plans(state.unsealed())
         self.end_us = max(self.end_us, state.at_us)
         for ref in refs_in(head):
             await packs.secure(ref)  # An uncommitted step may be on one disk.
-        return state.end
+        return ledger
 
+    async def _note_last_seals(self, ref: Ref | None) -> None:
+        """The last link's, and back to the first seal of any version that no copy has."""
+        while ref:
+            link = await read_reports(self._packs, ref)
+            self.end_us = max(self.end_us, link.at_us)
+            self._note_plans(report.plan for report in link.reports if isinstance(report, Seal))
+            ref = link.previous if self._first_unknown_blocks.keys() & self._records.keys() else None
 
-async def _reports_past(
-    heads: Mapping[str, Head], packs: AllPacks, snapshot: Snapshot, revisions_before: int
-) -> dict[str, Ref]:
-    """By cluster, the last published seals, if they are later than its head. They outlive a home's steps."""
-    records = {record.name: record for record in histories_of(snapshot)}
-    clusters = {name for h in records.values() for v in h.versions for name in v.experiment.weights}
-    await (committed := Committed(clusters, records, revisions_before)).search(packs)
-
-    async def date_us(ref: Ref | None) -> int:
-        with contextlib.suppress(LostLinkError):
-            return (await read_reports(packs, ref)).at_us if ref else 0
-        return maxsize  # `give-up` joins that chain again.
-
-    later = {}
-    for cluster in sorted(clusters):
-        last = await committed.link_before(packs, cluster, maxsize, set())
-        if last and await date_us(last) > await date_us(heads.get(cluster, Head()).reports):
-            later[cluster] = last
-    return later
-
-
-def _halt_outdated(snapshot: Snapshot, versions: dict[str, int], copied_us: int, by: str) -> Iterator[str]:
-    """In the snapshot. The edit came after the last copy, so the pairs before that still count."""
-    records = {record.name: record for record in histories_of(snapshot)}
-    for name, version in versions.items():
-        if (record := records.get(name)) is None:
-            yield name
-        elif len(record.versions) < version and record.halted_us is None:
-            halted = replace(frozen(record, copied_us), halted_us=copied_us, halted_by=by)
-            snapshot.entries[EXPERIMENTS + name] = halted.stored()
-            yield name
+    def _note_plans(self, plans: Iterable[BlockPlan]) -> None:
+        for plan in plans:
+            name, block, record = plan.experiment, plan.block, self._records.get(plan.experiment)
+            self._last_blocks[name] = max(block, self._last_blocks.get(name, 0))
+            if record is None or (plan.version > len(record.versions) and record.halted_us is None):
+                self.doubts.add(f"no pack has the last `create` or `edit` of {name}")
+                self._first_unknown_blocks[name] = min(block, self._first_unknown_blocks.get(name, block))

@@ -88,8 +88,11 @@ def restore(source: Path, folder: Path, servers: int | None, s3: Bucket | None, 
 @install_folder
 @click.option("--disks-are-current", is_flag=True, help="No disk came from a snapshot or copy. Runs go on.")
 @click.option("--accept-loss", is_flag=True, help="Packs may be old or lost. Runs pause, as in a restore.")
+@click.option("--history", type=int, metavar="ID", help="Which to take, if it has named more than one.")
 @json_option
-def rebuild(folder: Path, disks_are_current: bool, accept_loss: bool, as_json: bool) -> None:
+def rebuild(
+    folder: Path, disks_are_current: bool, accept_loss: bool, history: int | None, as_json: bool
+) -> None:
     """Make the metadata of the install in DIR anew from its packs, when etcd or metadata.sqlite is lost.
 
     Give either --disks-are-current, which keeps every acknowledged measurement and every seal, or
@@ -102,7 +105,7 @@ def rebuild(folder: Path, disks_are_current: bool, accept_loss: bool, as_json: b
             "published seals. Give exactly one of --disks-are-current (no disk came from a snapshot or copy: "
             "runs go on) and --accept-loss (runs pause, and lost blocks are named). Nothing was changed."
         )
-    rebuilt = rebuilding.rebuild(Install(folder), accept_loss, _operator(), note)
+    rebuilt = rebuilding.rebuild(Install(folder), accept_loss, _operator(), note, history)
     if as_json:
         return print_json(rebuilt)
     say(
@@ -111,6 +114,11 @@ def rebuild(folder: Path, disks_are_current: bool, accept_loss: bool, as_json: b
     )
     for name in rebuilt.outdated:
         say(f"The last `create` or `edit` of {name} reached no pack, so it has ended. Use a new name.")
+    if rebuilt.may_lack_changes:
+        say(
+            "A damaged pack may have had the last changes, such as a revocation, an edit or a halt. Check "
+            "`switchback credentials list`, `list` and `retention` now, and repeat what is missing."
+        )
     if names := rebuilt.had_webhooks:
         say(f"The packs hold no webhook. Give that of {listed(names)} again, with `switchback edit FILE`.")
     _tell_of(rebuilt.ended)

@@ -125,14 +125,10 @@ class S3Segments:
         return S3Segments(self._bucket, self._install, self._recent, given)
 
     async def folders(self) -> list[str]:
-        """The install's own, as "", and those inside it. The one that last got a kept pack comes first."""
-        store, written = _open(self._bucket, self._install, SWEEP_TIMEOUT_S), dict[str, float]()
+        """The install's own, as "", and those inside it."""
+        store = _open(self._bucket, self._install, SWEEP_TIMEOUT_S)
         with _unavailable():
-            for folder in "", *(await store.list_with_delimiter_async())["common_prefixes"]:
-                async for page in store.list(f"{folder}/kept".lstrip("/"), chunk_size=1000):
-                    times_s = [item["last_modified"].timestamp() for item in page]
-                    written[folder] = max([*times_s, written.get(folder, 0.0)])
-        return sorted(written, key=lambda folder: (written[folder], folder), reverse=True)
+            return ["", *(await store.list_with_delimiter_async())["common_prefixes"]]
 
     async def put(
         self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP

@@ -1,6 +1,6 @@
 """Segments: immutable bytes, found by where they were written and checked by their digest."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Literal, NamedTuple, Protocol
 
 import msgspec
@@ -51,6 +51,15 @@ class Peer(NamedTuple):
     """Its region is the home of some clusters."""
 
 
+class Losses(NamedTuple):
+    """What one server knows to have no good copy."""
+
+    damaged_until: Mapping[str, int] = {}
+    """Of its own packs, the offset at which the last such bytes end."""
+    named_bytes: int = 0
+    """In the whole install, of what the logs name."""
+
+
 class SegmentStore(Protocol):
     async def put(
         self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
@@ -59,7 +68,7 @@ class SegmentStore(Protocol):
 
         Else raise UnavailableError. A group that has a home needs only two zones of that region.
 
-        Only raw segments have a group, and those of different groups never share a pack.
+        Segments of different groups never share a pack. Kept ones have no period, retention or home.
         Kept segments find room for longer than raw ones. To put nothing asks whether that kind has room,
         and the answer "no" is DiskFullError.
         """

@@ -16,6 +16,7 @@ from switchback.segments.expiry import Expiry
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
 from switchback.segments.replicated.standing_calls import StandingCalls
+from switchback.segments.store import Losses
 from switchback.server.catalog.copies import Copier
 from switchback.server.catalog.history import keep_trimmed
 from switchback.server.core import ServerCore
@@ -111,7 +112,8 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             core.catalog, owners, reader, briefs, forecaster, etcd_problems, core.time.wanted_jump, membership
         )
         pass_on_halt = functools.partial(peer_halts.pass_on, process.transport, membership)
-        copier = Copier(core.catalog, meta, segments, lambda: core.is_senior)
+        losses = segments.losses if isinstance(segments, DiskSegments) else Losses
+        copier = Copier(core.catalog, meta, segments, lambda: core.is_senior, losses)
 
         async def follow_retention(expiry: Expiry) -> None:
             copier.follow(expiry, membership.assignment.removed)

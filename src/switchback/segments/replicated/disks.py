@@ -22,7 +22,7 @@ from switchback.segments.replicated.local import LocalPacks
 from switchback.segments.replicated.repair import Repair
 from switchback.segments.replicated.transport import Replica, Transport
 from switchback.segments.replicated.writer import SLOWEST_BYTES_PER_S, Writer
-from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind
+from switchback.segments.store import FIRST_GROUP, Losses, PackGroup, Peer, Ref, SegmentKind
 
 GET_PATIENCE_S = 0.1
 GET_TIMEOUT_S = 4.0
@@ -129,6 +129,13 @@ class DiskSegments:
 
     def logs_checked(self, changes: int, lost_bytes: int) -> None:
         self._checked = changes, lost_bytes
+
+    def losses(self) -> Losses:
+        ends = {
+            pack: max((spans.end_of(copy.damaged) for copy in self.survey.copies(pack).values()), default=0)
+            for pack in self.survey.lost_bytes
+        }
+        return Losses(ends, self._checked[1])
 
     def health(self) -> DiskHealth:
         local, survey, lost_bytes = self.local, self.survey, self._lost_bytes()

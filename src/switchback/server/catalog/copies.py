@@ -7,6 +7,9 @@
 3. The heads are copied once an hour, with the period of that moment. No log gains a segment in an older
    period after that, so a rebuild need not read those raw packs.
 4. Like a backup, a copy has no webhook. It says only which experiments had one.
+5. No log names a copy, so nothing would miss one. Each is therefore stored in two packs. A server that
+   learns of lost bytes copies everything again, and says which damage that makes up for. A rebuild has
+   doubts about any other.
 """
 
 import asyncio
@@ -14,7 +17,6 @@ import logging
 import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
-from functools import partial
 
 import msgspec
 import zstandard
@@ -28,7 +30,8 @@ from switchback.metadata.audit_trail import ACTS
 from switchback.metadata.store import REMOVED, MetaStore
 from switchback.schedule.versions import ExperimentRecord, decode_record
 from switchback.segments.expiry import Expiry
-from switchback.segments.store import Ref, SegmentKind, SegmentStore
+from switchback.segments.pack import kind_of, period_of
+from switchback.segments.store import FIRST_GROUP, Lane, Losses, PackGroup, Ref, SegmentKind, SegmentStore
 from switchback.server.catalog.catalog import CREDENTIALS, EXPERIMENTS, Catalog
 from switchback.server.catalog.restore_state import (
     CATALOG,
@@ -45,6 +48,7 @@ HEADS_EVERY_S = 3600.0
 HAD_WEBHOOK = "had-webhook/"
 """Only in copies. The value is empty unless that experiment had one."""
 _RETRY_S = 2.0
+_SECOND_PACKS = PackGroup(lane=Lane(apart=True))
 _PREFIX = b"\xc1\x02"
 """No MessagePack value or list of parts begins so."""
 
@@ -55,27 +59,33 @@ class MetadataCopy(msgspec.Struct, frozen=True, array_like=True):
     revisions_before: int
     """Tells the store that it is of from the install's earlier ones."""
     at_us: int
+    """No earlier than its entries were read."""
     entries: dict[str, tuple[int, bytes]]
     """Each with a revision at which it had that value."""
     period: int | None = None
     """Only if it has every head."""
     is_whole: bool = False
     """It has every experiment and credential."""
+    known_damage: dict[str, int] = {}
+    """By pack, an offset before which bytes were lost. Everything was read and copied again after that."""
 
 
 _copies = msgspec.msgpack.Decoder(MetadataCopy)
 
 
 async def store_copy(
-    put: Callable[[SegmentKind, Sequence[bytes]], Awaitable[list[Ref]]], copy: MetadataCopy
+    put: Callable[[SegmentKind, Sequence[bytes], PackGroup], Awaitable[list[Ref]]], copy: MetadataCopy
 ) -> None:
+    async def store(group: PackGroup) -> None:
+        await put_whole(lambda segments: put("kept", segments, group), [segment])
+
     entries = dict(copy.entries)
     for key, (revision, value) in copy.entries.items():
         if key.startswith(EXPERIMENTS):
             entries[key] = revision, (plain := without_webhook(value))
             entries[HAD_WEBHOOK + key.removeprefix(EXPERIMENTS)] = revision, b"yes" * (plain != value)
-    encoded = msgspec.msgpack.encode(replace(copy, entries=entries))
-    await put_whole(partial(put, "kept"), [_PREFIX + zstandard.compress(encoded, 1)])
+    segment = _PREFIX + zstandard.compress(msgspec.msgpack.encode(replace(copy, entries=entries)), 1)
+    await asyncio.gather(store(FIRST_GROUP), store(_SECOND_PACKS))
 
 
 def without_webhook(stored: bytes) -> bytes:
@@ -103,8 +113,16 @@ def copy_in(segment: bytes) -> MetadataCopy | None:
 
 class Copier:
     def __init__(
-        self, catalog: Catalog, meta: MetaStore, store: SegmentStore, is_senior: Callable[[], bool]
+        self,
+        catalog: Catalog,
+        meta: MetaStore,
+        store: SegmentStore,
+        is_senior: Callable[[], bool],
+        losses: Callable[[], Losses] = Losses,
     ) -> None:
+        self._losses, self._known_losses = losses, Losses()
+        self._period = 0
+        """Of its last copy of the heads."""
         self._catalog, self._meta, self._store, self._is_senior = catalog, meta, store, is_senior
         self._copied: dict[tuple[int, str], object] = {}
         """By where its history begins, and its key."""
@@ -122,6 +140,7 @@ class Copier:
             try:
                 await self.copy_catalog()
                 if wants_upkeep:
+                    await self._make_up_for_losses()
                     await self.copy_the_rest(with_heads=self._are_heads_due)
                 problem = ""
             except UnavailableError as error:
@@ -135,6 +154,8 @@ class Copier:
         """Call it in each round of retention."""
         if self._is_senior() and ((expiry, removed) != self._followed or self._are_heads_due):
             self._followed = expiry, removed
+            self.catch_up()
+        elif self._new_losses():
             self.catch_up()
 
     def catch_up(self) -> None:
@@ -161,12 +182,29 @@ class Copier:
                 await store_copy(self._store.put, replace(copy, is_whole=is_whole))
                 self._copied |= {(begins, key): item for key, item in news.items()}
 
-    async def copy_the_rest(self, with_heads: bool = False) -> None:
+    def _new_losses(self) -> Losses | None:
+        """None unless some are new since it last copied everything, and a rebuild would meet them."""
+        (ends, lost_bytes), known = self._losses(), self._known_losses
+        ends = {p: end for p, end in ends.items() if kind_of(p) == "kept" or period_of(p) >= self._period}
+        self._known_losses = known._replace(named_bytes=min(lost_bytes, known.named_bytes))
+        is_new = any(end > known.damaged_until.get(pack, 0) for pack, end in ends.items())
+        return Losses(ends, lost_bytes) if is_new or lost_bytes > known.named_bytes else None
+
+    async def _make_up_for_losses(self) -> None:
+        if self._catalog.restoration.done and (losses := self._new_losses()):
+            await self._catalog.read()
+            async with self._turn:
+                self._copied = {}
+            await self.copy_catalog()
+            await self.copy_the_rest(with_heads=True, known_damage=losses.damaged_until)
+            self._known_losses = losses
+
+    async def copy_the_rest(self, with_heads: bool = False, known_damage: Mapping[str, int] = {}) -> None:
         """The retention, the homes, the servers that were removed, and who did what to the install."""
         restoration, rollback, begins = self._catalog.restoration, self._catalog.rollback, self._begins
         if not (self._catalog.revision and restoration.done):
             return
-        at_us, keys = self._now_us(), [RETENTION, HOMES, REMOVED, f"{ACTS}install/", *[HEADS] * with_heads]
+        keys = [RETENTION, HOMES, REMOVED, f"{ACTS}install/", *[HEADS] * with_heads]
         read = await self._meta.transact(read=keys)
         entries = {
             key: (entry.revision, entry.value)
@@ -175,8 +213,9 @@ class Copier:
         }
         if entries or with_heads:
             period = policy_in(read).period if with_heads else None
-            copy = replace(copy_of(restoration, rollback, at_us, entries), period=period)
-            await store_copy(self._store.put, copy)
+            copy = copy_of(restoration, rollback, self._now_us(), entries)
+            await store_copy(self._store.put, replace(copy, period=period, known_damage=dict(known_damage)))
+            self._period = period or self._period
             self._copied |= {(begins, key): revision for key, (revision, _) in entries.items()}
         if with_heads:
             self._heads_due_s = {begins: _now_s() + HEADS_EVERY_S}
@@ -190,7 +229,7 @@ class Copier:
         return _now_s() >= self._heads_due_s.get(self._begins, -math.inf)
 
     def _now_us(self) -> int:
-        return now.low_us if (now := self._catalog.now()) else 0
+        return now.high_us if (now := self._catalog.now()) else 0
 
 
 def _differs(item: object, copied: object) -> bool:
