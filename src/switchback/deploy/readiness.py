@@ -11,9 +11,13 @@ from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.remote import ELECTION_S, launcher_state, running_peers
 from switchback.errors import UnavailableError
+from switchback.ledger.shards import cluster_of
+from switchback.log.chain import HEADS, decode_head
 from switchback.metadata.store import Outcome
 from switchback.server.catalog.restore_state import CATALOG, RESTORE, restoration_in
+from switchback.server.placement.assignment import ASSIGNMENT, Assignment, decode_assignment
 from switchback.server.placement.homes import HOMES, homes_in
+from switchback.server.placement.leavers import leavers_in
 from switchback.wording.format import listed, size
 from switchback.wording.tolerance import Copies, Part, tolerance_of
 
@@ -60,6 +64,12 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress, quick: bo
             "the blocks. If it is gone for good, `switchback give-up` goes on without it."
         )
     # Repair may have taken hours.
+    until_s = max(deadline_s, time.monotonic() + _LEAST_SURVEY_S)
+    while leavers := _leavers(install):
+        say(f"Waiting for the logs of {listed(leavers)} to leave their former homes.")
+        if time.monotonic() > until_s:
+            raise UnavailableError(f"The install is not whole yet. {said}")
+        time.sleep(SURVEY_S)
     await_servers(max(deadline_s, time.monotonic() + _LEAST_SURVEY_S), compare=not quick)
     states = {server.name: launcher_state(tls, server) for server in servers}
     outdated = [name for name in states if states[name].fingerprint != install.bundle(name).fingerprint()]
@@ -75,6 +85,16 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress, quick: bo
         f"{can_bear.text} But an older bundle is still in use on {listed(outdated)}, and may count on "
         "servers that are gone. Restart each in turn from its new bundle.",
     )
+
+
+def _leavers(install: Install) -> set[str]:
+    """By the homes that are set, which the assignment may not have yet."""
+    if not (homes := homes_in(_read(install, [HOMES]))):
+        return set()
+    entries = _read(install, [ASSIGNMENT, HEADS]).entries
+    assignment = decode_assignment(entries[ASSIGNMENT].value)
+    heads = {k.removeprefix(HEADS): decode_head(each.value) for k, each in entries.items() if k != ASSIGNMENT}
+    return set(map(cluster_of, leavers_in(heads, Assignment(members=assignment.members, homes=homes))))
 
 
 def why_closed(install: Install) -> str:

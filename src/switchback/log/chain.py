@@ -49,7 +49,7 @@ from switchback.ledger.totals import Minutes
 from switchback.log.parts import get_whole, needs_parts, parts_in
 from switchback.metadata.store import MetaStore
 from switchback.schedule.plan import BlockPlan
-from switchback.segments.pack import kind_of, lane_of
+from switchback.segments.pack import home_of, kind_of, lane_of
 from switchback.segments.store import Lane, Ref, SegmentStore
 from switchback.timing import NEWBORN_WAIT_US
 from switchback.wire.frames import decode
@@ -96,6 +96,11 @@ class Head(msgspec.Struct, frozen=True, array_like=True):
     def frozen(self) -> bool:
         """Its last step was taken on full disks. All that a new owner reads is then in kept packs."""
         return self.tail is not None and kind_of(self.tail.pack) == "kept"
+
+    def homes(self) -> set[str]:
+        """The regions that alone have some of what it names, and that a new owner reads."""
+        checkpoint = (self.checkpoint.state, self.checkpoint.chapter) if self.checkpoint else ()
+        return {home_of(ref.pack) for ref in (self.tail, self.parts, *checkpoint) if ref} - {""}
 
 
 class HeadNote(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -382,6 +387,8 @@ class LogWriter:
         """Those of the install's earlier metadata stores."""
         self._claim, self._drafts = revision, 0
         self._chapter: list[Ref] = []
+        self._homes: set[str] = set()
+        """Of its checkpoint, and of the steps since."""
         self._chapter_at_us = 0
         self._repeated: dict[str, int] = {}
         self._in_parts: list[Ref] = []
@@ -424,6 +431,7 @@ class LogWriter:
             ref for ref, step in tail if any(isinstance(r, Withdraw | TallyRecalled) for r in step.records)
         )
         self._in_parts = [ref for ref in large if parts_in(await store.get(ref))]
+        self._homes = self.head.homes().union(home_of(ref.pack) for ref in self._chapter)
         if self.head.checkpoint:
             before = await read_chapter(store, self.head.checkpoint)
             self._chapter_at_us, self._repeated = before.at_us, before.repeated
@@ -460,6 +468,10 @@ class LogWriter:
             or size_bytes >= CHAPTER_BYTES
             or (is_cheap and segments >= _FEWEST_SEGMENTS)
         )
+
+    def leaves_home(self, home: str) -> bool:
+        """Whether a new owner would need another region than this. Then the log needs a checkpoint."""
+        return not self._homes <= {"", home}
 
     def leaves_lane(self, lane: Lane) -> bool:
         """Whether a step in this lane would be kept for another time than the last. It needs a checkpoint."""
@@ -555,8 +567,9 @@ class LogWriter:
         """The next draft follows this head. It must not be stored until the head is committed."""
         assert head.tail is not None
         if head.checkpoint != self.head.checkpoint:
-            self._chapter, self._in_parts = [], []
+            self._chapter, self._in_parts, self._homes = [], [], set()
         self._chapter.append(head.tail)
+        self._homes.add(home_of(head.tail.pack))  # All of a step's raw segments have the same.
         self._in_parts += [head.tail] * self._draft_in_parts
         self._chapter_at_us = max(self._chapter_at_us, at_us)
         self.head = head

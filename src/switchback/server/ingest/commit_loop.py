@@ -228,6 +228,7 @@ class CommitLoop:
                 continue
             share_bytes = min(max(1, int(budget_bytes * share)), self._budget.bytes)
             ready, shard.blind_us = None, self._feeds.blind_spots.length_us(shard.cluster)
+            shard.home = self._owned.home_of(shard.cluster)
             with owned.containing_faults():
                 if full:
                     ready = shard.frozen_step(self._may_seal, owned.marks)
@@ -260,7 +261,7 @@ class CommitLoop:
         """Give each step its move, unless the disks are full."""
         kind, drafts = steps[0].ready.kind, [step.ready.draft for step in steps if step.ready.draft]
         groups = [
-            PackGroup(period.number, lane, self._owned.home_of(step.shard.cluster))
+            PackGroup(period.number, lane, step.shard.home)
             for step, draft in zip(steps, drafts, strict=True)
             for lane in step.shard.lanes(draft)
         ]

@@ -104,6 +104,8 @@ class Shard:
         self.ledger = ledger
         self.blind_us: float = 0
         """So much of the latest silence may be the servers' fault, and makes no stream missing or gone."""
+        self.home = ""
+        """The region that is to keep its next step, if its cluster has one."""
         self._senders = senders
         self._catalog = catalog
         self._clones = clones or Clones()
@@ -249,9 +251,8 @@ class Shard:
         also_s = [*self._unknown_keeps_s(), *self._late_lanes.keeps_s(state.worked_us)]
         self._lane = step_lane(unsealed, self._catalog.records, at_us, also_s)
         is_set_back = self.log.set_back(latest_us, state.sealed)
-        wants_checkpoint = (
-            is_set_back or self._is_migrating or self.log.wants_checkpoint or self.log.leaves_lane(self._lane)
-        )
+        moves = self.log.leaves_lane(self._lane) or self.log.leaves_home(self.home)
+        wants_checkpoint = is_set_back or self._is_migrating or self.log.wants_checkpoint or moves
         state_before = ledger.checkpoint() if wants_checkpoint else None
         # The time before a new owner's first step was not its own, and the old owner may have counted it.
         ledger.advance(at_us, state.worked_us + (0 if self._resumed else worked_us - self._owner_worked_us))

@@ -32,6 +32,7 @@ from switchback.server.placement.formats import FormatGate
 from switchback.server.placement.health import HEARTBEAT_US, LAG_EVERY_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import SERVERS, Heartbeat, decode_heartbeat
 from switchback.server.placement.homes import HOMES, homes_in
+from switchback.server.placement.leavers import Leavers
 from switchback.server.placement.membership import Membership
 from switchback.server.placement.workers import Workers
 
@@ -71,6 +72,7 @@ class HeartbeatLoop:
         self._key = SERVERS + membership.name
         self._assigner: Assigner | None = None
         self._assignment, self._assigned_revision = Assignment(), 0
+        self._leavers = Leavers(meta)
         self._since_revision = 0
         self._starting = True
         self._gate = FormatGate(membership.name)
@@ -289,7 +291,7 @@ class HeartbeatLoop:
             last,
             heartbeats,
             down,
-            self._catalog.clusters(),
+            self._catalog.clusters() | await self._leavers.find(last, self._clock.monotonic_us()),
             self._clock.monotonic_us(),
             sealing,
             split={*splits, *map(cluster_of, splits)},
