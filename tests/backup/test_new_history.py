@@ -45,7 +45,7 @@ async def running(seed=1, servers=1, revisions_before=0, run_s=20, **fields):
         await asyncio.sleep(2)
     for machine in world.install.machines.values():
         equip(machine)
-    fields = dict(block_us=SECOND_US, blocks=BLOCKS, lease_us=3 * SECOND_US) | fields
+    fields = {"block_us": SECOND_US, "blocks": BLOCKS, "lease_us": 3 * SECOND_US} | fields
     await world.users.write("create", world.experiment("alpha", ["a", "b"], **fields))
     for cluster in "aaab":
         world.node(cluster)
@@ -227,7 +227,7 @@ async def test_it_does_not_choose_between_two_histories(returns):
     )
     with pytest.raises(InputError, match="no history 5"):
         await rebuild(world, history=5)
-    for options in dict(history=int(meant)), {}:  # The other is given up for good.
+    for options in {"history": int(meant)}, {}:  # The other is given up for good.
         await rebuild(world, **options)
         await asyncio.sleep(10)
         await assert_kept(world, published)

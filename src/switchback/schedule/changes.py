@@ -7,7 +7,7 @@ gets the first answer, and cannot undo an edit that someone else made in between
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -337,8 +337,9 @@ def resume(
     now_us: int,
     author: str,
     request: str = "",
+    meant: Collection[str] | None = None,
 ) -> ExperimentRecord:
-    """Lift every pause, and the stop that a restore made. The harm watch's suspensions stay.
+    """Lift the pauses with those ids, or all. A restore's stop is one. The harm watch's suspensions stay.
 
     A restore's lost history may have made any edit, so its leases must have ended.
     """
@@ -349,8 +350,8 @@ def resume(
         raise InputError(f"{name} was halted, which is final. Create an experiment with a new name.")
     if stopped.state(now_us) == "finished" or (loss and _gap_end(grid, now_us) == grid.blocks):
         raise InputError(f"{name} has no pair of blocks left to run. Create an experiment with a new name.")
-    stopped = _lifted(stopped, lambda _: True, now_us, author, request)
-    if loss is None:
+    stopped = _lifted(stopped, lambda each: meant is None or each.id in meant, now_us, author, request)
+    if loss is None or not (meant is None or loss.pause.id in meant):
         return stopped
     if now_us < loss.leases_end_us:
         raise InputError(

@@ -62,6 +62,7 @@ from switchback.server.catalog.restore_state import (
     restoration_in,
     rollback_in,
 )
+from switchback.server.catalog.resumes import first_seen
 from switchback.server.catalog.scope import Scope
 from switchback.server.placement.formats import FORMAT_OF_0_8, formats_needed, holding_back
 from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
@@ -387,9 +388,19 @@ class Catalog:
             raise UnavailableError(f"An earlier release cannot pause, and {', '.join(earlier)} runs one.")
         return await self._write(decide, is_stop=True)
 
-    async def resume(self, name: str, author: str = "", request: str = "") -> ExperimentRecord:
+    async def pauses_meant(self, name: str, author: str, request: str) -> frozenset[str]:
+        """The ids of those that a resume of that experiment may lift. With no name, a resume of all."""
+        await self.read()
+        self.check_restored()
+        records = [self.record_of(name)] if name else self.records.values()
+        pauses = {one.id for each in records for one in (*each.open_pauses, *self.unstored_pauses(each.name))}
+        return await first_seen(self._meta, (name, author, request), pauses)
+
+    async def resume(
+        self, name: str, author: str = "", request: str = "", meant: Collection[str] | None = None
+    ) -> ExperimentRecord:
         def decide(now_us: int) -> tuple[dict[str, bytes], ExperimentRecord]:
-            record = changes.resume(self.records, self.record_of(name), now_us, author, request)
+            record = changes.resume(self.records, self.record_of(name), now_us, author, request, meant)
             return self._record_put(record), record
 
         if earlier := await self._of_earlier_releases():

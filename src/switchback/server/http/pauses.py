@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine, Iterator
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 from aiohttp import web
@@ -48,6 +48,15 @@ class _Choice(msgspec.Struct, frozen=True):
     duration: str = ""
 
 
+class _Asked(NamedTuple):
+    """Of one experiment."""
+
+    stop: str
+    """The name of its pause. Empty if it needs none, or can take no more."""
+    is_beyond_token: bool = False
+    """Some of the clusters that were asked for are not the caller's."""
+
+
 def routes(
     catalog: Catalog,
     halts: Halts,
@@ -60,28 +69,21 @@ def routes(
         tasks.add(task := asyncio.create_task(work))
         task.add_done_callback(tasks.discard)
 
-    def ask(name: str, pause: Pause, scope: Scope, asked: AskedHalt) -> dict[str, str]:
-        """By experiment, the name of its pause. It goes by the last read, and holds at once."""
+    def ask(name: str, pause: Pause, scope: Scope, asked: AskedHalt) -> dict[str, _Asked]:
+        """By experiment. It goes by the last read, which the pause's own commit may replace."""
         found = {}
         for each, known in halts.last_read.experiments.items():
             if name in ("", each) and (own := _within(pause, scope, known)):
                 others = {one.id for one in (*known.pauses, *catalog.unstored_pauses(each))} - {own.id}
-                found[each] = ""
+                found[each] = _Asked("")
                 if not known.halted and len(others) < MAX_IN_FORCE:
                     its = msgspec.structs.replace(asked, pause=(each, own))
-                    found[each] = halts.ask_pause(its)
+                    is_beyond = any(pause.covers(one) and not scope.covers(one) for one in known.clusters)
+                    found[each] = _Asked(halts.ask_pause(its), is_beyond)
                     if pass_on:
-                        begin(pass_on(found[each], its))
+                        begin(pass_on(found[each].stop, its))
         begin(disk.save())
         return found
-
-    def beyond_token(found: dict[str, str], pause: Pause, scope: Scope) -> list[str]:
-        known = halts.last_read.experiments
-        return sorted(
-            name
-            for name, stop in found.items()
-            if stop and any(pause.covers(each) and not scope.covers(each) for each in known[name].clusters)
-        )
 
     async def take(by: Credential, name: str, body: PauseRequest) -> Paused | PartialPause:
         """For the experiment of that name, or with none for all."""
@@ -103,21 +105,21 @@ def routes(
                 await catalog.read()
                 if halts.last_read != last_read:  # An experiment may be newer than that read.
                     found |= ask(name, pause, by.scope, asked)
-                for stop in found.values():
+                for stop, _ in found.values():
                     if stop in halts.uncommitted:
                         await halts.commit(stop)
         except UnavailableError as error:
             if not found:
                 raise
             text = f"It holds on this server, which commits it when it can. {error}"
-            return PartialPause(
-                text, pause.id, sorted(found), await disk.save(), beyond_token(found, pause, by.scope)
-            )
+            beyond = sorted(each for each, its in found.items() if its.is_beyond_token)
+            return PartialPause(text, pause.id, sorted(found), await disk.save(), beyond)
         seen, now_us = catalog.within(by.scope, shared=True), catalog.known_now().middle_us
         records = [seen.record_of(name)] if name and not body.clusters else list(map(seen.record_of, found))
         if name and not records:
             raise InputError(f"{seen.record_of(name).name} is not running on {listed(body.clusters)}.")
-        if full := [one.name for one in records if one.paused(now_us) and not found.get(one.name)]:
+        paused = {one.name: found.get(one.name, _Asked("")) for one in records if one.paused(now_us)}
+        if full := [each for each, its in paused.items() if not its.stop]:
             raise InputError(
                 f"{listed(full)} has {MAX_IN_FORCE} pauses in force, the limit. Halt it instead."
             )
@@ -128,7 +130,8 @@ def routes(
             if own.id == pause.id
         }
         summaries = [Summary.of(each, now_us) for each in records]
-        return Paused(pause.id, summaries, costs, beyond_token(found, pause, by.scope))
+        beyond = sorted(each for each, its in paused.items() if its.is_beyond_token)
+        return Paused(pause.id, summaries, costs, beyond)
 
     @stops_treatment
     async def pause(request: web.Request, body: PauseRequest) -> Paused | PartialPause:
@@ -159,26 +162,30 @@ def routes(
         )
         return await take(caller(request), query.experiment, asked)
 
-    async def lift(name: str, by: Credential, request: str) -> Resumed:
+    async def lift(name: str, by: Credential, request: str, meant: frozenset[str]) -> Resumed:
         for stop in [key for key, one in halts.uncommitted.items() if one.pause and one.pause[0] == name]:
             if stop in halts.uncommitted:
                 await halts.commit(stop)
-        record = await catalog.resume(name, by.id, request)
+        record = await catalog.resume(name, by.id, request, meant)
         lifted = [each for each in record.pauses if each.lifted_in == request]
         summaries = [Summary.of(record, catalog.known_now().middle_us)] if lifted else []
         return Resumed(summaries, list(_notes(record, lifted)))
 
     async def resume(request: web.Request, body: ResumeRequest) -> Resumed:
         """Lift its pauses, or the stop that a restore made. A halt and the harm watch's suspensions stay."""
-        return await lift(request.match_info["name"], caller(request), body.request)
+        name, by = request.match_info["name"], caller(request)
+        return await lift(name, by, body.request, await catalog.pauses_meant(name, by.id, body.request))
 
     @open_to_teams
     async def resume_all(request: web.Request, body: ResumeRequest) -> Resumed:
         """Resume every experiment that is paused. One that a restore stopped is resumed only by its name."""
+        meant = await catalog.pauses_meant("", caller(request).id, body.request)
         now_us, found = catalog.known_now().middle_us, Resumed([], [], [])
         for name, record in list(catalog.within(caller(request).scope).records.items()):
             is_retry = any(each.lifted_in == body.request for each in record.pauses)
-            is_paused = record.paused(now_us) or catalog.unstored_pauses(name)
+            is_paused = any(
+                one.id in meant for one in (*record.paused(now_us), *catalog.unstored_pauses(name))
+            )
             if record.can_resume and now_us < record.experiment.end_us:
                 found.refused.append(
                     f"A restore stopped {name}, and forgot any halt that followed the backup. "
@@ -186,7 +193,7 @@ def routes(
                 )
             elif is_retry or (is_paused and now_us < record.experiment.end_us):
                 try:
-                    one = await lift(name, caller(request), body.request)
+                    one = await lift(name, caller(request), body.request, meant)
                 except InputError as error:
                     one = Resumed([], refused=[str(error)])
                 found = Resumed(
