@@ -42,6 +42,7 @@ async def running(seed=1, servers=1, revisions_before=0, run_s=20, **fields):
     if revisions_before:
         opening = restoration_puts(Restoration(done=True, revisions_before=revisions_before))
         await on_server(world, lambda server: server.meta.transact(put=opening))
+        world.install.metadata.revision += 10**5  # As after a day.
         await asyncio.sleep(2)
     for machine in world.install.machines.values():
         equip(machine)
