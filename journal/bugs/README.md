@@ -45,6 +45,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Fleet time jumped while blocks still waited for a node that was cut off](clock-jump-excludes-backlog.md)
 - [After a clock was set back, new blocks counted as expired](clock-set-back-expires-new-blocks.md)
 - [A closed stream was taken for an ended process](closed-on-treatment.md)
+- [A cluster that had left its home still stopped with it](cluster-rests-on-its-former-home.md)
 - [A cluster that lacked the error counter counted as having no errors](cluster-without-a-counter-reads-zero.md)
 - [A cold start hid requests that hung until the flip](cold-start-hid-hung-requests.md)
 - [A command on S3 could abort after its work](command-aborts-after-its-work.md)
@@ -142,6 +143,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A confirmed halt was named again while its successor changed the same setting](halt-blamed-for-its-successor.md)
 - [`halt` forgets a server, or waits for a hung `--read`](halt-forgets-a-target.md)
 - [`halt` gave no time to an owner that changed late in its wait](halt-gave-a-late-owner-no-time.md)
+- [A halt that waited for a rebuild erased the run's seals](halt-in-a-rebuild-erases-seals.md)
 - [After a restore, `halt` passed over a cluster that a lost edit had added](halt-misses-a-cluster-added-after-the-backup.md)
 - [`halt` exited with 0 over a cache on treatment](halt-over-a-cache-on-treatment.md)
 - [A report of `halt` exiting with 0 over a node that had just frozen (not reproduced)](halt-over-a-node-that-had-just-frozen.md)
@@ -282,6 +284,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A partial halt was dated by one server's wall clock](partial-halt-dated-by-wall-clock.md)
 - [A driver that stood alone for a moment used up another cache's place](passing-driver-takes-a-place.md)
 - [Returning harm was waited out for longer than a block](patience-outlasted-short-blocks.md)
+- [`pause --all` failed after an experiment's planned end](pause-fails-after-a-planned-end.md)
 - [A server's pause was made up twice](pause-is-made-up-twice.md)
 - [A pause on control put made-up values in every quantile](pause-on-control-made-up-quantiles.md)
 - [A paused or starved door kept a halt from its nodes](paused-door-delays-a-halt.md)
@@ -310,6 +313,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A ratio was centred on blocks that its estimate left out](ratio-centred-on-other-blocks.md)
 - [A ratio of series ignored its `unit`](ratio-ignores-its-unit.md)
 - [A server that rebooted beside a paused keeper set the whole fleet's time back](reboot-beside-a-paused-keeper.md)
+- [A rebuild went back past published seals](rebuild-goes-back-past-seals.md)
+- [A rebuild took a history that had been given up](rebuild-takes-an-abandoned-history.md)
+- [A rebuild passed over a damaged copy, and undid a revocation](rebuild-undoes-a-revocation.md)
 - [Rows that are evaluated at one agent and recorded at another count as lacking the arm](record-at-another-agent-is-unasked.md)
 - [`recover` claimed a quorum that never came](recover-claims-a-quorum.md)
 - [`recover` gives up the only fresh disk because it is full](recover-gives-up-a-full-disk.md)
@@ -354,6 +360,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`restore` refused a backup that was made while fleet time was ahead](restore-refuses-a-backup-that-is-ahead.md)
 - [An install that had waited an hour refused its restore](restore-refuses-install-that-waited.md)
 - [A server that was made for a restore took no halt without a quorum](restore-server-waits-before-listening.md)
+- [A `resume` lifted a pause that was made after it](resume-lifts-a-later-pause.md)
 - [Raw rows were deleted long after retention was turned off](retention-off-still-deletes.md)
 - [A retried edit undid one that was made in between](retried-edit-undoes-another.md)
 - [A retry to another agent counts as a death](retry-elsewhere-is-a-death.md)
@@ -373,6 +380,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Seals lack a node that was born in a cut, or a cut-off clone, and name nobody](seals-lack-unknown-nodes.md)
 - [Harm that only seals show needs 16 blocks for a halt](seals-need-sixteen-blocks.md)
 - [After fleet time went back a second time, sealed blocks could not be audited or exported](second-jump-back-hides-blocks.md)
+- [A second rebuild dropped everything since the first](second-rebuild-drops-the-first.md)
 - [A series named in seconds was read as milliseconds](seconds-in-a-name-read-as-ms.md)
 - [An agent's token crossed networks in clear, a shared authority opened etcd, and backups held webhooks](secrets-were-exposed.md)
 - [Under Hypercorn, a stream that raised was recorded as a success](server-s-close-hid-an-error.md)
