@@ -61,6 +61,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cache that is cut off for long stops excluding its cluster](cut-off-cache-stops-excluding.md)
 - [An old Sentinel primary serves the clients that are cut off with it](cut-off-primary-serves-on.md)
 - [A page that was cut at a line's end dropped gauges in silence](cut-page-drops-gauges.md)
+- [Under a relay, the SDK read and closed a daemon's own sockets](daemon-loses-its-sockets.md)
 - [The daily cycle hid hangs that nobody counts](daily-cycle-hid-hangs.md)
 - [Damage to a live page was counted, and damage to children's rows went unnamed](damage-that-a-spool-passed-over.md)
 - [A damaged leader and its copy outvoted the last sound member](damaged-leader-outvotes-the-sound-member.md)

@@ -8,11 +8,11 @@ A parent that is ending waits a moment for that, and then leaves their duty on r
 """
 
 import asyncio
-import contextlib
 import os
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
+from switchback.node.descriptors import close_own
 from switchback.node.stamper import Choice
 
 CHILDREN_WAIT_S = 2
@@ -24,12 +24,8 @@ class Tie(NamedTuple):
 
 
 def untie(ties: list[Tie]) -> None:
-    """A child may have closed all its descriptors, and opened a file of its own under that number."""
     while ties:
-        descriptor, pipe = ties.pop()
-        with contextlib.suppress(OSError):
-            if os.path.samestat(os.fstat(descriptor), pipe):
-                os.close(descriptor)
+        close_own(*ties.pop())
 
 
 class PendingChildren:
@@ -41,6 +37,7 @@ class PendingChildren:
         """The one for the next children, once there has been a fork under these settings."""
         self._controls: dict[int, Mapping[str, Choice]] = {}
         """By the reading end of each pipe."""
+        self._pipes: dict[int, os.stat_result] = {}
 
     def controls(self) -> dict[str, Choice]:
         return {name: control for each in self._controls.values() for name, control in each.items()}
@@ -53,7 +50,7 @@ class PendingChildren:
             reading, writing = os.pipe()
             self._ties.append(Tie(writing, os.fstat(writing)))
             self._ties += self.more_ties(pending_controls)
-            self._controls[reading] = pending_controls
+            self._controls[reading], self._pipes[reading] = pending_controls, os.fstat(reading)
 
     def await_all(self) -> None:
         """The parent is moving on from the settings that its children have."""
@@ -73,9 +70,9 @@ class PendingChildren:
 
     def disown(self) -> list[Tie]:
         """In a new child, which gets the tie."""
-        while self._controls:
-            with contextlib.suppress(OSError):
-                os.close(self._controls.popitem()[0])
+        self._controls.clear()
+        while self._pipes:
+            close_own(*self._pipes.popitem())
         return self._ties
 
     def _on_end(self, reading: int) -> None:
@@ -84,5 +81,5 @@ class PendingChildren:
 
     def _close(self, reading: int) -> None:
         asyncio.get_running_loop().remove_reader(reading)
-        del self._controls[reading]
+        del self._controls[reading], self._pipes[reading]
         os.close(reading)

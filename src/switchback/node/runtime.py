@@ -26,6 +26,7 @@ from typing import Any, TypeVar
 
 from switchback.config import ClientConfig
 from switchback.node import _forks, letting_go, unpatched
+from switchback.node.descriptors import close_own, close_own_socket
 from switchback.node.green_log import GreenLog
 from switchback.node.halt_file import POLL_S, HaltFile
 from switchback.node.link import tls
@@ -97,6 +98,7 @@ class Runtime:
             self._pipe = woken, self.wake_descriptor = os.pipe()
             for descriptor in self._pipe:
                 undo.callback(os.close, descriptor)
+            self._pipe_file = os.fstat(woken)
             selector = self._selector = undo.enter_context(_Selector())
             self.busy = selector.busy
             for spare in os.pipe():  # A loop that finds no room for its own pair prints a traceback.
@@ -161,10 +163,9 @@ class Runtime:
         """In a forked child: let go of what would keep a dead parent looking alive."""
         self.log.disown()
         for descriptor in self._pipe:
-            with contextlib.suppress(OSError):
-                os.close(descriptor)
-        for opened in list(tls.sockets):
-            opened.close()
+            close_own(descriptor, self._pipe_file)
+        for socket, opened in list(tls.sockets.items()):
+            close_own_socket(socket, opened)
         for folder in list(DiskFolder.held):
             folder.release()
 

@@ -122,8 +122,8 @@ class Node(RequestSource):
         self._labels = (tuple(labels), *labels.values()) if labels else ()
         self._options = options
         self._running: Running | None = None
-        self._welcomed = self._join_relay(wait_s=WELCOME_WAIT_S) if options.relay else None
-        """A client that has its table already, and becomes `_running` at the node's first use."""
+        self._expects_welcome = True
+        """Whether its next client of a relay may wait for its table, so that no request runs control."""
         self._child: Child | None = None
         """In a forked child, its way to the stream of its parent."""
         self._pending_controls: Mapping[str, Choice] = {}
@@ -158,19 +158,16 @@ class Node(RequestSource):
     def note_series(self, are_measuring: bool) -> None:
         self._has_series[0] = are_measuring
 
-    def _join_relay(self, wait_s: float) -> Running:
+    def _new_running(self) -> Running:
+        if not self._options.relay:
+            return RunningStream(self._options, self, self._vouched_until_us)
         from switchback.node.relayed.client import RelayClient
 
         client = RelayClient(self._options, self)
-        if wait_s:
-            client.connection.wait_for_welcome(wait_s)
+        if self._expects_welcome:
+            self._expects_welcome = False
+            client.connection.wait_for_welcome(WELCOME_WAIT_S)
         return client
-
-    def _new_running(self) -> Running:
-        welcomed, self._welcomed = self._welcomed, None
-        if self._options.relay:
-            return welcomed or self._join_relay(wait_s=0)
-        return RunningStream(self._options, self, self._vouched_until_us)
 
     def _here(self, *, is_unused: bool = False) -> Running:
         """This process's stream. A forked child starts its own only when it needs one."""
@@ -200,19 +197,17 @@ class Node(RequestSource):
             self._running.reporter.expect_children(in_callback=self._running.is_in_callback)
 
     def _disown(self) -> None:
-        running, child = self._running or self._welcomed, self._child
+        running, child = self._running, self._child
         process.inherited += running, child
         stream = running.stream if isinstance(running, RunningStream) else None
         shared = stream.children if stream and isinstance(stream.children, Children) else child
         if running:
             running.disown(self._row_sink)
             self._pending_controls = running.pending_controls()
+            self._expects_welcome = running.reporter.informed and not self._options.on_flip
         if child:
             child.disown(self._row_sink)
-        self._running = self._child = self._welcomed = None
-        if self._options.relay and running and running.reporter.informed and not self._options.on_flip:
-            self._welcomed = self._join_relay(wait_s=WELCOME_WAIT_S)  # Its first request must not wait.
-            process.nodes.add(self)
+        self._running = self._child = None
         self.open_requests.take()  # The parent reports these.
         if shared:
             self._child = Child(shared.slots, shared.board, self, self._options.clock, self._own_recorder)

@@ -45,7 +45,7 @@ RECORD_BYTES = 16 << 10
 """The most that a TLS record holds, so a read leaves nothing hidden inside OpenSSL."""
 WRITE_BYTES = 256 << 10
 
-sockets: "weakref.WeakSet[Socket]" = weakref.WeakSet()
+sockets: "weakref.WeakKeyDictionary[Socket, os.stat_result]" = weakref.WeakKeyDictionary()
 """A forked child closes its copies of these, or else the connections would outlive the parent."""
 
 
@@ -272,7 +272,7 @@ async def _open_tcp(host: str, port: int) -> Socket:
     failure = OSError(f"{host} has no address")
     for family, kind, protocol, _, address in await _look_up(host, port):
         plain = Socket(family, kind, protocol)
-        sockets.add(plain)
+        sockets[plain] = os.fstat(plain.fileno())
         plain.setblocking(False)
         try:
             await _connect(plain, address)

@@ -14,6 +14,7 @@ import msgspec
 from switchback.clock import Clock
 from switchback.errors import FormatError
 from switchback.node import unpatched
+from switchback.node.pending_children import Tie, untie
 from switchback.node.relayed import protocol
 from switchback.node.relayed.lines import Lines
 from switchback.node.relayed.rows import ClientFile, SlotRecorder
@@ -46,7 +47,7 @@ class Connection:
         self._is_watched = False
         self._dialled_ns = 0
         self._hello_path = folder / protocol.WAITING_NAME / hello.key
-        self._left_hello: int | None = None
+        self._left_hello: list[Tie] = []
 
     def dial(self) -> None:
         """Unless it has a connection. It does not wait."""
@@ -75,18 +76,17 @@ class Connection:
         """Unless it has a file, tell the next relay of this process, even if that has ended by then."""
         if not self._recorder.file:
             with contextlib.suppress(OSError):  # No relay has ever run here, or the disk is full.
-                self._left_hello = os.open(self._hello_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644)
-                fcntl.lockf(self._left_hello, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                os.fchmod(self._left_hello, 0o644)  # Whatever the umask.
-                os.write(self._left_hello, msgspec.json.encode(self._hello))
+                descriptor = os.open(self._hello_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644)
+                self._left_hello.append(Tie(descriptor, os.fstat(descriptor)))
+                fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                os.fchmod(descriptor, 0o644)  # Whatever the umask.
+                os.write(descriptor, msgspec.json.encode(self._hello))
 
     def stop_waiting(self, *, keep_hello: bool) -> None:
-        descriptor, self._left_hello = self._left_hello, None
-        if descriptor is not None:
-            if not keep_hello:
-                with contextlib.suppress(OSError):
-                    self._hello_path.unlink()
-            os.close(descriptor)
+        if self._left_hello and not keep_hello:
+            with contextlib.suppress(OSError):
+                self._hello_path.unlink()
+        untie(self._left_hello)
 
     def watch(self) -> None:
         """From now on it belongs to the running loop."""
@@ -142,4 +142,4 @@ class Connection:
         """In a forked child, which must not touch its parent's loop."""
         self.stop_waiting(keep_hello=True)
         if self._lines:
-            self._lines.socket.close()
+            self._lines.disown()

@@ -2,12 +2,14 @@
 
 import _socket
 import asyncio
+import os
 from collections.abc import Callable, Iterator
 from typing import Generic, TypeVar
 
 import msgspec
 
 from switchback.errors import FormatError
+from switchback.node.descriptors import close_own_socket
 from switchback.node.relayed.protocol import Line
 
 T = TypeVar("T")
@@ -17,6 +19,7 @@ class Lines(Generic[T]):
     def __init__(self, socket: _socket.socket, decoder: "msgspec.json.Decoder[T]", limit_bytes: int) -> None:
         socket.setblocking(False)
         self.socket = socket
+        self._opened = os.fstat(socket.fileno())
         self.unsent = b""
         self._decoder = decoder
         self._limit_bytes = limit_bytes
@@ -73,3 +76,7 @@ class Lines(Generic[T]):
                 self._loop.remove_writer(self.socket.fileno())
         self._loop = None
         self.socket.close()
+
+    def disown(self) -> None:
+        """In a forked child, which must not touch its parent's loop."""
+        close_own_socket(self.socket, self._opened)

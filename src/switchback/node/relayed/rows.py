@@ -10,6 +10,7 @@ from pathlib import Path
 
 from switchback.node import unpatched
 from switchback.node._request import Appender
+from switchback.node.descriptors import close_own
 from switchback.node.exits import wait_for_the_end
 from switchback.node.pending_children import Tie, untie
 from switchback.node.relayed.protocol import SLOT_BYTES, Header
@@ -31,6 +32,7 @@ class ClientFile(Header):
         self.tie: list[Tie] = []
         """A second lock, which children that are forked on treatment hold after this process has ended."""
         self._descriptor = os.open(folder / name, os.O_RDWR)
+        self._opened = os.fstat(self._descriptor)
         try:
             super().__init__(self._descriptor)
             fcntl.lockf(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -49,8 +51,7 @@ class ClientFile(Header):
         """The memory stays mapped for as long as a request may use it."""
         untie(self.tie)
         descriptor, self._descriptor = self._descriptor, -1
-        if descriptor >= 0:
-            os.close(descriptor)
+        close_own(descriptor, self._opened)
 
 
 class SlotRecorder:

@@ -15,6 +15,7 @@ from typing import ClassVar, Protocol
 
 from switchback.node import unpatched
 from switchback.node._process import copies_on_write
+from switchback.node.descriptors import close_own
 from switchback.node.guarded_map import GuardedMap
 from switchback.node.spool.page import anonymous_memory
 from switchback.node.spool.usage import BLOCK_BYTES, Usage, disk_bytes
@@ -120,10 +121,11 @@ class DiskFolder:
         self.path = path
         self.usage = Usage(path.parent.parent)
         self.limit_bytes = UNLIMITED_BYTES
-        self._appending: tuple[str, int] | None = None
+        self._appending: tuple[str, int, os.stat_result] | None = None
         """The file that was last appended to, which is kept open."""
         with _not_forking:
             self.descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+            self._opened = os.fstat(self.descriptor)
             self.held.add(self)
         try:
             fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -163,7 +165,8 @@ class DiskFolder:
         size_bytes = os.fstat(self._appending[1]).st_size if self._appending else 0
         self._reserve(disk_bytes(size_bytes + len(data)) - disk_bytes(size_bytes))
         if not self._appending:
-            self._appending = name, self.open(name, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+            descriptor = self.open(name, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+            self._appending = name, descriptor, os.fstat(descriptor)
         while data:
             data = data[os.write(self._appending[1], data) :]
 
@@ -178,8 +181,7 @@ class DiskFolder:
     def _stop_appending(self) -> None:
         appending, self._appending = self._appending, None
         if appending:
-            with contextlib.suppress(OSError):
-                os.close(appending[1])
+            close_own(*appending[1:])
 
     def map(self, name: str, size_bytes: int) -> mmap.mmap:
         if copies_on_write(self.descriptor):  # It reserves nothing, so a full disk would lose the rows.
@@ -222,7 +224,7 @@ class DiskFolder:
             descriptor, self.descriptor = self.descriptor, -1
             if descriptor >= 0:
                 self.held.discard(self)
-                os.close(descriptor)
+                close_own(descriptor, self._opened)
 
     def destroy(self) -> None:
         """The marker goes last, so that what a kill leaves behind is still known for what it is."""

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from switchback.node import unpatched
+from switchback.node.descriptors import was_forked_by_c
 from switchback.node.exits import wait_for_the_end
 from switchback.node.spool.page import Note, Page, Shape, Table, Writer, anonymous_memory
 
@@ -165,7 +166,8 @@ class Recorder:
         self.new_sink = new_sink
         for page in self._pages():
             page.seal()
-            page.memory.close()
+            if not was_forked_by_c():
+                page.memory.close()
 
     def _pages(self) -> list[Page]:
         return [self.page, self._spill] if self._spill else [self.page]
