@@ -101,6 +101,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`export` failed for long names](export-fails-on-long-names.md)
 - [About 250 OTLP exporters stopped an agent that could open 1,024 files](exporters-use-up-descriptors.md)
 - [A server that its Valkey cluster called failed went on serving under either label](failed-cluster-server-still-serves.md)
+- [Under OpenFeature, rows vanished while a relay was away](failed-evaluation-drops-its-row.md)
 - [A commit whose last sync failed was acknowledged](failed-sync-acknowledged.md)
 - [An `on_flip` that always failed got a verdict](failing-on-flip-gets-a-verdict.md)
 - [`status` reported a false loss after a restart](false-loss-after-a-restart.md)
@@ -122,6 +123,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Forked workers counted their parent's past again, or gave one gauge for all](forked-workers-count-their-parent.md)
 - [Workers that were forked together were taken for one process](forked-workers-taken-for-one.md)
 - [Tiny values broke results, and three edits gave false statements](four-small-faults-in-results.md)
+- [After `fsGroup`, no spool was delivered and no agent started](fs-group-strands-the-spool.md)
 - [A full backup disk could not free itself](full-backup-disk-stays-full.md)
 - [A full Btrfs or ZFS disk beneath an overlay can kill the app (open)](full-disk-beneath-an-overlay.md)
 - [A full disk kept a halt from being confirmed](full-disk-held-back-receipts.md)
@@ -166,6 +168,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The headline did not tell of a suspension](headline-ignored-a-suspension.md)
 - [Open: clones delay a cluster that is catching up, one after another](held-back-clones-delay-seals.md)
 - [The time for which a server held a node back counted as its silence](held-back-is-not-silent.md)
+- [With no boot id, a kill lost rows and was no death](hidden-boot-id-loses-rows.md)
 - [After a restore, `history` denied a run that took place](history-denies-a-restored-run.md)
 - [`mark` showed a scrape URL's token in the history](history-shows-scrape-token.md)
 - [`--hits` included another server's past, and named no gap](hits-across-gaps.md)

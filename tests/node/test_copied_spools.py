@@ -16,7 +16,7 @@ import pytest
 
 import switchback
 from switchback.node.spool import folder as folders
-from switchback.node.spool import orphans, proof
+from switchback.node.spool import hardware, orphans, proof
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.records import read_cuts
 from switchback.node.spool.usage import Usage
@@ -108,7 +108,7 @@ def test_a_container_that_sees_no_hardware_knows_a_reboot_by_its_own_disk(
     monkeypatch.setattr(proof, "hardware_id", lambda: then)
     proof.leave_marker(folder)
     monkeypatch.setattr(proof, "hardware_id", lambda: now)
-    monkeypatch.setattr(proof, "boot_id", lambda: "the next")
+    monkeypatch.setattr(proof, "this_boot", lambda: "the next")
     assert proof.proof_of_death(folder).name == found
     folder.release()
 
@@ -221,16 +221,16 @@ def test_a_copy_that_passes_for_the_folder_proves_nothing_while_the_process_maps
 
 
 def test_a_process_s_place_changes_with_its_machine_and_not_with_a_card_that_is_added(tmp_path, monkeypatch):
-    monkeypatch.setattr(proof, "_CARDS", tmp_path)
-    monkeypatch.setattr(proof, "_PRODUCT_ID", tmp_path / "product_uuid")
+    monkeypatch.setattr(hardware, "_CARDS", tmp_path)
+    monkeypatch.setattr(hardware, "_PRODUCT_ID", tmp_path / "product_uuid")
 
     def place_with(card, index, address):
         (tmp_path / card / "device").mkdir(parents=True, exist_ok=True)
         (tmp_path / card / "ifindex").write_text(f"{index}\n")
         (tmp_path / card / "address").write_text(address)
-        return proof.place()
+        return hardware.place()
 
-    assert proof.place() == ""
+    assert hardware.place() == ""
     assert place_with("eth1", 2, "bb") == place_with("eth0", 10, "aa") != place_with("eth1", 2, "cc")
     (tmp_path / "product_uuid").write_text("a machine")
-    assert proof.place() == place_with("eth1", 2, "dd") != ""
+    assert hardware.place() == place_with("eth1", 2, "dd") != ""

@@ -3,6 +3,8 @@
 from decimal import Decimal
 
 import numpy as np
+import pytest
+from openfeature import api
 from openfeature.evaluation_context import EvaluationContext
 from openfeature.track import TrackingEventDetails
 
@@ -44,3 +46,22 @@ def test_numbers_of_any_type_are_metrics_and_whole_ones_are_labels(platform):
     ((_, _, values),) = platform.rows()
     assert [values[name] for name in numbers] == [1] * 4 and "text" not in values
     assert labels_in(values) == {"tier": "2", "zone": "7"}
+
+
+@pytest.mark.parametrize(
+    ("failure", "statuses"), [("no grant", []), ("no such flag", ["confirmed"]), ("another type", ["mixed"])]
+)
+def test_a_request_whose_evaluation_failed_is_stored(platform, failure, statuses):
+    platform.refuses, platform.pattern = failure == "no grant", b"\1"
+    with switchback.connect("cache-01") as node:
+        assert platform.refuses or node.wait_ready(90)
+        api.set_provider_and_wait(provider := SwitchbackProvider(node), "failing")
+        client = api.get_client("failing")
+        flag = client.get_integer_details("absent" if failure == "no such flag" else "eviction", 7)
+        assert flag.value == 7 and flag.error_code
+        context = EvaluationContext(attributes={"stamp": flag.flag_metadata.get("stamp")})
+        client.track("n", context, TrackingEventDetails(1))
+        platform.refuses = False
+        assert node.flush(90) and provider.untracked == 0
+    (row,) = platform.rows()
+    assert [stamp.status.label for stamp in row.stamps] == statuses

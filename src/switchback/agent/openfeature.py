@@ -3,6 +3,8 @@
 `track` carries no arm, and evaluating again could give another. So each evaluation's metadata names the
 request that it pinned, and `track` records under the one that its context names. Under the middleware, both
 use the request being served, and no name is needed, until its response has ended.
+
+An evaluation that fails pins a request too. The app serves it all the same, so its row must be stored.
 """
 
 import logging
@@ -110,17 +112,19 @@ class SwitchbackProvider(AbstractProvider):
         flag = find_flag(
             key, pin.stamps, pin.settings.get, lambda each: pin.arms.get(each, Arm.CONTROL.label)
         )
-        if flag is None:
-            return _error(default, ErrorCode.FLAG_NOT_FOUND, "no current experiment has this name or setting")
-        if type(flag.value) not in kinds:
-            if known:
-                known.merge(None)  # It will run the default, whatever its stamp says.
-            return _error(default, ErrorCode.TYPE_MISMATCH, f"the value is a {type(flag.value).__name__}")
-        request.arm(flag.experiment)  # Only now has the app applied it.
         if not known:
             name = self._pin(request)
+        stamp = {STAMP: name if name in self._pinned else ""}
+        if flag is None:
+            why = "no current experiment has this name or setting"
+            return _error(default, ErrorCode.FLAG_NOT_FOUND, why, stamp)
+        if type(flag.value) not in kinds:
+            request.merge(None)  # It will run the default, whatever its stamp says.
+            why = f"the value is a {type(flag.value).__name__}"
+            return _error(default, ErrorCode.TYPE_MISMATCH, why, stamp)
+        request.arm(flag.experiment)  # Only now has the app applied it.
         value = float(flag.value) if float in kinds else deepcopy(flag.value)
-        metadata = flag.metadata | {STAMP: name if name in self._pinned else ""}
+        metadata = flag.metadata | stamp
         return FlagResolutionDetails(value, reason=flag.reason, variant=flag.variant, flag_metadata=metadata)
 
     def _pin(self, request: Request) -> str:
@@ -141,5 +145,5 @@ def _named(context: EvaluationContext | None) -> str:
     return str(context.attributes.get(STAMP) or "") if context else ""
 
 
-def _error(default: Any, code: ErrorCode, message: str) -> FlagResolutionDetails[Any]:
-    return FlagResolutionDetails(default, code, message, Reason.ERROR)
+def _error(default: Any, code: ErrorCode, message: str, stamp: dict[str, str]) -> FlagResolutionDetails[Any]:
+    return FlagResolutionDetails(default, code, message, Reason.ERROR, flag_metadata=stamp)

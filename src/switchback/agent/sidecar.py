@@ -41,8 +41,9 @@ from switchback.agent.targets.valkey.topology import MAX_MEMBERS, Deployment, To
 from switchback.agent.targets.watchdog import Duty, Orders, Watch, Watchdog
 from switchback.errors import InputError, SwitchbackError, UnavailableError
 from switchback.node.halt_file import HaltFile
+from switchback.node.spool.boot import this_boot
 from switchback.node.spool.folder import DiskFolder
-from switchback.node.spool.orphans import adopt_orphans, boot_id, cluster_spools_path, new_folder
+from switchback.node.spool.orphans import adopt_orphans, cluster_spools_path, new_folder
 from switchback.service.listener import MAX_CONNECTIONS, serving
 from switchback.service.logs import add_task_fields
 from switchback.service.sockets import bind
@@ -126,7 +127,7 @@ async def _serve(
     Returns what it last knew of a deployment, to be given back as `known`.
     """
     link_config, target = link_config_of(options.config, options.cluster), options.target
-    receipts = Receipts(state_dir.path / "receipts.sqlite", boot_id()) if options.listen else None
+    receipts = Receipts(state_dir.path / "receipts.sqlite", this_boot()) if options.listen else None
     spools, stream_id = shared_spools or state_dir.path / "spools", new_stream_id(first_shard=True)
     folder = new_folder(spools, stream_id)
     if not isinstance(folder, DiskFolder):

@@ -12,7 +12,7 @@ import msgspec
 from switchback.agent.targets.pending import PendingRestore
 from switchback.durable import write_secret
 from switchback.errors import InputError
-from switchback.node.spool.folder import make_private
+from switchback.node.spool.private import make_private
 
 
 class _Writer(msgspec.Struct):

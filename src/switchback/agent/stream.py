@@ -16,9 +16,9 @@ from switchback.errors import InputError
 from switchback.node.grant_holder import GrantHolder
 from switchback.node.link import tls
 from switchback.node.link.config import LinkConfig
+from switchback.node.spool.boot import this_boot
 from switchback.node.spool.folder import Folder
-from switchback.node.spool.orphans import boot_id
-from switchback.node.spool.proof import place
+from switchback.node.spool.hardware import place
 from switchback.node.spool.records import Origin, SpooledBatch
 from switchback.node.spool.spool import Spool
 from switchback.spans import Span
@@ -194,7 +194,7 @@ def new_spool(
 ) -> Spool:
     now_us = link_config.clock.monotonic_us()
     origin = Origin(
-        stream, name, role, boot_id(), max(0, now_us - age_us), link_config.clock.wall_us() - now_us
+        stream, name, role, this_boot(), max(0, now_us - age_us), link_config.clock.wall_us() - now_us
     )
     spool = Spool(folder, origin)
     spool.log([])

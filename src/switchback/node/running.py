@@ -20,8 +20,9 @@ from switchback.node.pending_children import PendingChildren, Tie
 from switchback.node.process import process
 from switchback.node.request import RequestSource, StampSet
 from switchback.node.runtime import CallbackThread, OnFlip, Runtime
-from switchback.node.spool.orphans import boot_id, cluster_spools_path, finish_orphans, new_folder
-from switchback.node.spool.proof import place
+from switchback.node.spool.boot import this_boot
+from switchback.node.spool.hardware import place
+from switchback.node.spool.orphans import cluster_spools_path, finish_orphans, new_folder
 from switchback.node.spool.recorder import OwnSink, RowSink
 from switchback.node.spool.records import Origin
 from switchback.node.spool.spool import Spool
@@ -160,7 +161,7 @@ class RunningStream(Running):
         self._spools = cluster_spools_path(root, config.authority, cluster)  # A child may be another user.
         stream, now_us = new_stream_id(first_shard=role == "cache"), clock.monotonic_us()
         name = options.node_name()
-        origin = Origin(stream, name, role, boot_id(), born_us or now_us, clock.wall_us() - now_us, float32)
+        origin = Origin(stream, name, role, this_boot(), born_us or now_us, clock.wall_us() - now_us, float32)
         opener = partial(self._open_connection, config)
         self._link_config = LinkConfig(
             cluster,

@@ -2,18 +2,9 @@
 
 import time
 
-from switchback.node.relayed.protocol import Hello, own_timens_offsets
+from switchback.node.relayed.protocol import Hello, own_timens_offsets, timens_offset_ns
 
 LEAST_SLEEP_NS = 10_000_000
-
-
-def offset_ns(timens_offsets: str, clock: str) -> int:
-    """What a time namespace adds to a clock. Raises ValueError unless the text is as the kernel gives it."""
-    number = str({"monotonic": time.CLOCK_MONOTONIC, "boottime": time.CLOCK_BOOTTIME}[clock])
-    for name, seconds, nanoseconds in map(str.split, timens_offsets.splitlines()):
-        if name in (clock, number):  # Linux 5.6 gives the number.
-            return int(seconds) * 1_000_000_000 + int(nanoseconds)
-    return 0
 
 
 def _measure_sleep_ns() -> int:
@@ -34,5 +25,7 @@ class MachineClock:
 
     def lead_ns(self, hello: Hello) -> int:
         """The relay's clock less that client's, in whole microseconds."""
-        lead_ns = offset_ns(self._offsets, hello.clock) - offset_ns(hello.timens_offsets, hello.clock)
+        lead_ns = timens_offset_ns(self._offsets, hello.clock) - timens_offset_ns(
+            hello.timens_offsets, hello.clock
+        )
         return (lead_ns + (self.slept_ns if hello.clock == "monotonic" else 0)) // 1000 * 1000

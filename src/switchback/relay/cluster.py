@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 from pathlib import Path
 
-from switchback.clock import SECOND_US, boot_id
+from switchback.clock import SECOND_US
 from switchback.node.link.config import LinkConfig
 from switchback.node.parent import BEAT_US
 from switchback.node.relayed.protocol import Hello
+from switchback.node.spool.boot import this_boot
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.orphans import finish_orphans, new_folder
 from switchback.node.spool.records import Origin
@@ -42,7 +43,7 @@ class Cluster:
             self._spool_name = folder.path.name
             folder.mark_exec(is_due=True)  # A relay serves no request, so its own end is no death.
         born_us = min(now_us, inheritance.reported_us or awaited_us)
-        origin = Origin(stream, name, "app", boot_id(), born_us, clock.wall_us() - now_us, is_relay=True)
+        origin = Origin(stream, name, "app", this_boot(), born_us, clock.wall_us() - now_us, is_relay=True)
         self.stream = RelayStream(link_config, Spool(folder, origin, spool_bytes), machine)
         inheritance.give_to(self.stream, self._spool_name, machine.slept_ns)
         self._adopting = asyncio.create_task(self._adopt(spools, link_config, inheritance.is_whole))
@@ -66,7 +67,7 @@ class Cluster:
         if known and not hello.file:
             raise ConnectionError("the client has ended since it said hello")
         try:
-            return clients.add(hello, ServedFile.create(folder, Record(hello, boot_id(), self._spool_name)))
+            return clients.add(hello, ServedFile.create(folder, Record(hello, this_boot(), self._spool_name)))
         except OSError:
             clients.note_turned_away(hello.name)
             raise

@@ -12,10 +12,10 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
-from switchback.clock import boot_id
 from switchback.errors import FormatError, InputError
 from switchback.node.relayed import protocol
 from switchback.node.spool.backlog import Backlog
+from switchback.node.spool.boot import this_boot
 from switchback.node.spool.folder import UNLIMITED_BYTES, DiskFolder
 from switchback.node.spool.records import Cut, NewerFormatError
 from switchback.relay.clock import LEAST_SLEEP_NS
@@ -61,7 +61,7 @@ class Inheritance:
                 continue
             cut = last_cut(record.spool)
             is_logged = cut is not None and file.cut <= cut.progress.child_cuts
-            if record.boot != boot_id() or (is_logged and file.is_retiring):
+            if record.boot not in ("", this_boot()) or (is_logged and file.is_retiring):
                 file.remove()  # After a reboot, the spool's adopter declares the loss.
                 continue
             if is_logged:

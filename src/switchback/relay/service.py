@@ -24,8 +24,8 @@ from switchback.node.link import tls
 from switchback.node.link.config import LinkConfig
 from switchback.node.relayed import protocol
 from switchback.node.relayed.lines import Lines
+from switchback.node.spool.hardware import place
 from switchback.node.spool.orphans import cluster_spools_path
-from switchback.node.spool.proof import place
 from switchback.relay import waiting
 from switchback.relay.client import Client
 from switchback.relay.clock import MachineClock

@@ -1,6 +1,7 @@
 """What a relay and its client share: a file, and lines of JSON on a socket. clients/README.md defines it."""
 
 import mmap
+import time
 from typing import Annotated, Any, Literal
 from zlib import crc32
 
@@ -194,3 +195,12 @@ def own_timens_offsets() -> str:
             return file.read().decode()
     except OSError:
         return ""
+
+
+def timens_offset_ns(timens_offsets: str, clock: str) -> int:
+    """What a time namespace adds to a clock. Raises ValueError unless the text is as the kernel gives it."""
+    number = str({"monotonic": time.CLOCK_MONOTONIC, "boottime": time.CLOCK_BOOTTIME}[clock])
+    for name, seconds, nanoseconds in map(str.split, timens_offsets.splitlines()):
+        if name in (clock, number):  # Linux 5.6 gives the number.
+            return int(seconds) * 1_000_000_000 + int(nanoseconds)
+    return 0

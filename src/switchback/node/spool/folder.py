@@ -9,7 +9,6 @@ import fcntl
 import mmap
 import os
 import shutil
-import stat
 from pathlib import Path
 from typing import ClassVar, Protocol
 
@@ -256,12 +255,3 @@ def _release_in_child() -> None:
 _not_forking = unpatched.RLock()
 """A child that was forked between a folder's opening and its entry in `held` would keep its lock for life."""
 os.register_at_fork(before=_not_forking.acquire, after_in_parent=end_fork, after_in_child=_release_in_child)
-
-
-def make_private(path: Path) -> None:
-    """Make the folder if need be, and check that no other user can have put anything in it."""
-    with contextlib.suppress(FileExistsError):
-        path.mkdir(0o700, parents=True)
-    found = path.lstat()
-    if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid() or found.st_mode & 0o022:
-        raise PermissionError(f"{path} is not a folder that only this user can write")

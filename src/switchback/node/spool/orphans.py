@@ -11,12 +11,13 @@ from collections.abc import Set
 from itertools import count
 from pathlib import Path
 
-from switchback.clock import boot_id
 from switchback.config import install_key
 from switchback.node.link.config import LinkConfig
 from switchback.node.spool import last_answer
 from switchback.node.spool.adoption import Orphan
-from switchback.node.spool.folder import DiskFolder, Folder, MemoryFolder, bytes_under, make_private
+from switchback.node.spool.boot import this_boot
+from switchback.node.spool.folder import DiskFolder, Folder, MemoryFolder, bytes_under
+from switchback.node.spool.private import make_private
 from switchback.node.spool.proof import MARKER, Proof, is_local, leave_marker, proof_of_death
 from switchback.node.spool.records import NewerFormatError
 from switchback.node.spool.usage import BLOCK_BYTES, Usage
@@ -24,7 +25,6 @@ from switchback.node.spool.usage import BLOCK_BYTES, Usage
 __all__ = [
     "SPOOL_VARIABLE",
     "adopt_orphans",
-    "boot_id",
     "cluster_spools_path",
     "finish_orphans",
     "new_folder",
@@ -109,13 +109,19 @@ class _Search:
         self.locked_spools = self.whole_spools = 0
         """How many it has had the lock of, and how many of those it delivered with no row late or lost."""
         self._spools = spools
+        self._has_warned = False
         self._link_config = link_config
         self._left: dict[str, float] = {}
         """Spools with which nothing more can be done unless they change, and when they last did."""
 
     def look(self, thorough: bool, without: Set[str] = frozenset()) -> bool:
         """True if it could take no more."""
-        by_process = _spools_by_process(self._spools, without)
+        try:
+            by_process = _spools_by_process(self._spools, without)
+        except OSError as error:
+            if not self._has_warned:
+                _log.warning("The spools in %s are not delivered: %s", self._spools, error)
+            by_process, self._has_warned = [], True
         self.alone = not by_process
         self._left = {name: self._left[name] for names in by_process for name in names if name in self._left}
         for names in by_process:
@@ -153,7 +159,7 @@ class _Search:
         name = folder.path.name
         try:
             changed_s = folder.changed_s()
-            orphan = Orphan(self._link_config, folder, name[-32:], boot_id(), proof_of_death(folder))
+            orphan = Orphan(self._link_config, folder, name[-32:], this_boot(), proof_of_death(folder))
             delivered = await orphan.finish()
             spool = orphan.spool
             self.whole_spools += delivered and not (spool.late or spool.dropped or spool.progress.lost)
@@ -172,15 +178,16 @@ class _Search:
 
 
 def _spools_by_process(spools: Path, without: Set[str]) -> list[list[str]]:
-    """Those that this process holds are left out."""
-    found = defaultdict(list)
+    """Those that this process holds are left out. Raises OSError if it cannot trust the others."""
+    found, names = defaultdict(list), set[str]()
     held = {folder.path.name for folder in DiskFolder.held.copy() if folder.path.parent == spools}
     with contextlib.suppress(OSError):
-        if names := set(os.listdir(spools)) - held - without:
-            make_private(spools.parent)
-        for name in sorted(names):
-            if match := _SPOOL_NAME.fullmatch(name):
-                found[match[1]].append(name)
+        names = set(os.listdir(spools)) - held - without
+    for name in sorted(names):
+        if match := _SPOOL_NAME.fullmatch(name):
+            found[match[1]].append(name)
+    if found:
+        make_private(spools.parent)
     return list(found.values())
 
 

@@ -1,0 +1,11 @@
+# Under OpenFeature, rows vanished while a relay was away
+
+**Found by** a model tester of the clients.
+
+**How it showed.** A relay was away for 9 s. 263 of 2,990 measurements were in no block, and no seal named anybody.
+
+**Cause.** With no table no flag is found, and a failed evaluation gave no `stamp`, so `track` recorded nothing. So it was too before a node's first grant, and for a flag of another type.
+
+**Fix.** Every evaluation pins a request. Its row is excluded as `no_stamp` if there was no grant, and as `mixed` if the type was wrong.
+
+**Test.** `test_a_request_whose_evaluation_failed_is_stored`.
