@@ -326,6 +326,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`recover` gave up the only fresh log, if its server could not read it](recover-gives-up-an-unreadable-log.md)
 - [A refused connection was taken for a cache that serves nothing](refusal-taken-for-a-stopped-cache.md)
 - [A refused halt ended an experiment that was made later](refused-halt-ends-a-later-experiment.md)
+- [A relay that had stopped in order never showed a rollback](relay-never-shows-a-rollback.md)
 - [A release at the hour when holds flip gave verdicts on no effect](releases-at-the-hour-of-a-flip.md)
 - [Daily releases moved the interval of a real gain](releases-moved-a-gain-s-interval.md)
 - [`remove` forgot the servers that held the only copies](remove-forgets-only-copies.md)

@@ -8,6 +8,7 @@ from switchback.clock import SECOND_US
 from switchback.node.link.config import LinkConfig
 from switchback.node.parent import BEAT_US
 from switchback.node.relayed.protocol import Hello
+from switchback.node.spool import last_answer
 from switchback.node.spool.boot import this_boot
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.orphans import finish_orphans, new_folder
@@ -46,6 +47,7 @@ class Cluster:
         origin = Origin(stream, name, "app", this_boot(), born_us, clock.wall_us() - now_us, is_relay=True)
         self.stream = RelayStream(link_config, Spool(folder, origin, spool_bytes), machine)
         inheritance.give_to(self.stream, self._spool_name, machine.slept_ns)
+        self._telling = asyncio.create_task(last_answer.tell(spools, link_config))
         self._adopting = asyncio.create_task(self._adopt(spools, link_config, inheritance.is_whole))
         self.stream.start()
 
@@ -84,8 +86,10 @@ class Cluster:
             await asyncio.wait([self._adopting, outliving], timeout=timeout_s / 2)
             clients.retire_closed()
             self._adopting.cancel()
+            self._telling.cancel()
             await self.stream.close(timeout_s / 2)
         self._adopting.cancel()
+        self._telling.cancel()
 
     async def _outlive_clients(self, timeout_s: float) -> None:
         """Those that have closed their nodes are most likely ending, and may yet fail."""

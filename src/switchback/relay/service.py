@@ -24,6 +24,7 @@ from switchback.node.link import tls
 from switchback.node.link.config import LinkConfig
 from switchback.node.relayed import protocol
 from switchback.node.relayed.lines import Lines
+from switchback.node.spool import last_answer
 from switchback.node.spool.hardware import place
 from switchback.node.spool.orphans import cluster_spools_path
 from switchback.relay import waiting
@@ -38,6 +39,7 @@ from switchback.wire.limits import check_label
 STOP_S = 8.0
 IDLE_US = 300 * SECOND_US
 """A stream with no client closes after this long, so that no block waits for an idle machine."""
+REPEAT_NOTES_S = 600
 MAX_CLUSTERS = 256
 MAX_LINE_BYTES = 4 << 20
 MAX_LEAD_NS = 1 << 62
@@ -88,14 +90,25 @@ class Relay:
         loop = asyncio.get_running_loop()
         loop.add_reader(self._listener.fileno(), self._accept)
         _log.info("Relaying for the processes that have SWITCHBACK_RELAY=%s.", self._options.folder)
+        repeating = asyncio.create_task(self._repeat_notes())
         while not stopping.is_set():
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(POLL_S):
                     await stopping.wait()
             self._review()
+        repeating.cancel()
         loop.remove_reader(self._listener.fileno())
         self._listener.close()
         await asyncio.gather(*self._closing, *(each.stop(STOP_S) for each in self._clusters.values()))
+
+    async def _repeat_notes(self) -> None:
+        """A cluster that has no stream here any more may still be the only one that can show a rollback."""
+        while True:
+            idle = last_answer.clusters_in(self._spools("any").parent) - self._clusters.keys()
+            repeats = (last_answer.repeat(self._spools(name), self._link_config(name)) for name in idle)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(REPEAT_NOTES_S):
+                    await asyncio.gather(*repeats, asyncio.Event().wait())
 
     def _waiting_hellos(self) -> list[protocol.Hello]:
         known = {key for cluster in self._clusters.values() for key in cluster.stream.clients.by_key}
@@ -138,9 +151,9 @@ class Relay:
     def _spools(self, cluster: str) -> Path:
         return cluster_spools_path(self._options.folder, self._options.config.authority, cluster)
 
-    def _start_cluster(self, name: str, left: list[Path], hellos: list[protocol.Hello]) -> Cluster:
+    def _link_config(self, name: str) -> LinkConfig:
         options, config = self._options, self._options.config
-        link_config = LinkConfig(
+        return LinkConfig(
             name,
             config.node_token,
             config.ingest,
@@ -151,6 +164,9 @@ class Relay:
             place,
             config.regions_by_address,
         )
+
+    def _start_cluster(self, name: str, left: list[Path], hellos: list[protocol.Hello]) -> Cluster:
+        options, link_config = self._options, self._link_config(name)
         births_ns = (each.born_ns + self._machine.lead_ns(each) for each in hellos if each.cluster == name)
         since_us = max(1, min(births_ns, default=self._clock.monotonic_us() * 1000) // 1000)
         cluster = Cluster(

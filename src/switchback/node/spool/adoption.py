@@ -73,7 +73,9 @@ class Orphan:
         """Send all that may be sent. True if the spool has no batch left that the servers could use."""
         if not self.spool.progress.ended:
             self._treated = await left_on_treatment(self.spool.folder)
-        if self.spool.backlog.entries or self.spool.backlog.answered or not self._is_forwarder:
+        backlog, progress = self.spool.backlog, self.spool.progress
+        may_show_rollback = progress.granted and progress.answered_seq
+        if backlog.entries or backlog.answered or may_show_rollback or not self._is_forwarder:
             await self._link.run()
         return not (self._is_forwarder and self.spool.backlog.entries)
 

@@ -3,6 +3,10 @@
 Apps that stop in order would otherwise take with them the only proof that the servers have since come back
 from older disks (see `server.ingest.rollback`). So each cluster keeps one note beside its spools. The next
 process takes it, and says it to the servers as a forwarder with no batches.
+
+1. Whatever starts a stream in a folder tells its note: a node, an agent or a relay.
+2. The note is first moved aside, so that the stream's own cannot replace it before a server has heard it.
+3. It is deleted only by a process that has such a stream, which is the witness from then on.
 """
 
 import contextlib
@@ -22,6 +26,7 @@ from switchback.node.spool.spool import Spool
 from switchback.wire.messages import Answered, Grant
 
 TOLD_WITHIN_S = 7 * 24 * 3600
+_PREFIX, _UNTOLD = ".answered-", "+untold"
 
 
 class _Note(msgspec.Struct, frozen=True):
@@ -44,17 +49,42 @@ def leave(spool: Spool) -> None:
         note = _Note(spool.origin, Answered(progress.answered_seq, *progress.granted, progress.ack_signature))
         with contextlib.suppress(OSError):
             (draft := folder.path / "answered").write_bytes(msgspec.msgpack.encode(note))
-            draft.replace(_path_for(folder.path.parent))
+            draft.replace(_paths_for(folder.path.parent)[0])
 
 
 async def tell(spools: Path, link_config: LinkConfig) -> None:
-    """The note stays until a server has heard it."""
-    path = _path_for(spools)
+    """For a process that is starting a stream there. A note stays until a server has heard it."""
+    latest, untold = _paths_for(spools)
+    with contextlib.suppress(OSError):
+        if not untold.exists():
+            latest.rename(untold)
+    for path in [
+        each for each in (untold, latest) if os.path.exists(each)
+    ]:  # Not one that its own stream leaves.
+        told = await _tell(path, link_config)
+        with contextlib.suppress(OSError):
+            if path.read_bytes() == told:
+                path.unlink()
+
+
+async def repeat(spools: Path, link_config: LinkConfig) -> None:
+    """For a process that has no stream there, and so leaves the notes."""
+    for path in _paths_for(spools):
+        await _tell(path, link_config)
+
+
+def clusters_in(root: Path) -> set[str]:
+    """Those that have a note, given the folder that holds every cluster's spools."""
+    return {path.name.removeprefix(_PREFIX).removesuffix(_UNTOLD) for path in root.glob(f"{_PREFIX}*")}
+
+
+async def _tell(path: Path, link_config: LinkConfig) -> bytes | None:
+    """Return the note, once a server has heard it."""
     try:
         found, stored = path.lstat(), path.read_bytes()
         note = msgspec.msgpack.decode(stored, type=_Note)
     except (OSError, ValueError):
-        return
+        return None
     if found.st_uid == os.geteuid() and time.time() - found.st_mtime < TOLD_WITHIN_S:
         spool, answered = Spool(MemoryFolder(), note.origin, UNLIMITED_BYTES), note.answered
         spool.progress = Progress(
@@ -66,11 +96,9 @@ async def tell(spools: Path, link_config: LinkConfig) -> None:
         link = Link(link_config, spool, _Deaf(), link_config.clock.monotonic_us(), Sender.FORWARDER)
         link.same_clock = False
         await link.run()
-    with contextlib.suppress(OSError):
-        if path.read_bytes() == stored:
-            path.unlink()
+    return stored
 
 
-def _path_for(spools: Path) -> Path:
-    """No cluster's name begins with a dot."""
-    return spools.with_name(f".answered-{spools.name}")
+def _paths_for(spools: Path) -> tuple[Path, Path]:
+    """No cluster's name begins with a dot, or has a plus sign."""
+    return spools.with_name(_PREFIX + spools.name), spools.with_name(_PREFIX + spools.name + _UNTOLD)
