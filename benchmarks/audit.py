@@ -64,7 +64,7 @@ async def write_log(
     streams = [f"{cluster}{i}".encode().hex().zfill(32) for i in range(STREAMS[cluster])]
     for tick in range(4 * (experiment.blocks * BLOCK_S + 5)):
         at_us, second = experiment.start_us + tick * S // 4, tick // 4 - 1
-        records: list[Record] = [Upgrade(LATEST_FORMAT)] if ledger.owes_upgrade else []
+        records: list[Record] = [Upgrade(LATEST_FORMAT)] if ledger.upgrade_due() else []
         records += [
             Open(plan) for plan in schedule.plans(cluster, ledger.state.opened.get("e", -1) + 1, at_us) or ()
         ]

@@ -63,6 +63,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 - [How far ahead to freeze, and how often](frozen-horizon.md)
 - [Format 6: seals say who lacked the arm, and who went unwatched](format-6.md)
+- [Format 8, and what else differs from 0.8.0](format-8.md)
 - [No clock makes fleet time jump on its own word](no-clock-on-its-own-word.md)
 - [A halt is confirmed by receipts](receipts.md)
 - [One key guards the catalog](catalog-key.md)

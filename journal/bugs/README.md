@@ -453,6 +453,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An unreadable experiment's rows were acknowledged and discarded](unreadable-experiment-drops-rows.md)
 - [An upgrade changed the plans of stored experiments](upgrade-changes-plans.md)
 - [An upgrade from 0.5.0 gives OTLP sources other names](upgrade-from-0-5-renames-sources.md)
+- [A rolling upgrade from 0.8.0 broke `audit` and `status`, and left a home with no owner](upgrade-from-0-8.md)
 - [The upgrade from 0.3.0 locked stored experiments for good](upgrade-locks-stored-experiments.md)
 - [An upgraded agent counted a local target twice, and named it missing](upgraded-agent-counts-twice.md)
 - [An upgraded member shut out an old leader that had been out of reach](upgraded-member-shuts-out-the-old-leader.md)

@@ -105,7 +105,7 @@ class Owner:
             for name, schedule in self.schedules.items()
             for plan in schedule.plans(self.cluster, ledger.state.opened.get(name, -1) + 1, at_us)
         ]
-        upgrade = [Upgrade(LATEST_FORMAT)] * ledger.owes_upgrade
+        upgrade = [Upgrade(LATEST_FORMAT)] * bool(ledger.upgrade_due())
         step = Step(at_us, second * S, [*upgrade, *opens, *records])
         reports = ledger.replay(step)
         for plan in ledger.due():

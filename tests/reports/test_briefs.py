@@ -2,6 +2,7 @@
 
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 
 from switchback.server.halting.announcements import Announced
@@ -26,3 +27,8 @@ async def test_a_headline_that_another_release_stored_is_not_reused(
     findings.basis.return_value = await verdicts.basis_of(new_record(), reader)
     findings.verdict.return_value = Judged("withheld", "Anew.", None)
     assert (await Briefs(findings, lambda _: stored).of([new_record()], 60))["e"].headline == shown
+
+
+def test_a_server_of_0_8_0_can_read_a_verdict():
+    sent = msgspec.json.encode(Judged("withheld", "Anew.", None))
+    assert msgspec.json.decode(sent, type=tuple[str, str, None]) == ("withheld", "Anew.", None)

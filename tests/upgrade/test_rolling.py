@@ -7,20 +7,24 @@ no heed.
 import asyncio
 from functools import partial
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from switchback.api.credentials import token_hash
+from switchback.ledger.seal import LATEST_FORMAT
 from switchback.schedule.experiment import Metric, parts_over_time
 from switchback.schedule.pauses import Pause
 from switchback.server.catalog.credentials import TEAM_FORMAT, Credential
 from switchback.server.ingest.owned_shards import OwnedShards
-from switchback.server.placement.formats import UNABLE_FOR_US
+from switchback.server.placement.formats import UNABLE_FOR_US, FormatGate
 from switchback.server.placement.heartbeat_loop import HeartbeatLoop
+from switchback.server.placement.homes import HOMES
 from tests.server.clients import started
 from tests.server.test_placement import CLUSTERS, assignment, create, holders
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
+from verification.simulation.world import World
 
 SOME = CLUSTERS[:12]
 
@@ -210,3 +214,29 @@ async def test_nothing_that_0_8_0_knows_is_refused_or_left_out_during_an_upgrade
     paused, resumed = await server.process.spawn(use())
     assert "error" in paused.experiment.metrics
     assert paused.pauses[0].until_us is None and resumed.pauses[0].until_us
+
+
+@simulated
+async def test_a_home_that_is_upgraded_first_keeps_its_clusters_in_the_old_format(releases, monkeypatch):
+    def to_obey(gate, given, to_obey=FormatGate.to_obey):
+        return replace(given, most_format=7) if gate._server in releases.old else to_obey(gate, given)
+
+    def shard():
+        return world.install.owner(SOME[0]).server.shards[SOME[0]].held
+
+    monkeypatch.setattr(FormatGate, "to_obey", to_obey)
+    releases.old, releases.formats = {"s1", "s2", "s3", "s4", "s5"}, {"reads_format": 7, "writes_format": 7}
+    world = releases.world = World(1, 5, ["eu/a", "eu/b", "eu/c", "us/a", "ap/a"])
+    await world.started()
+    homes = {HOMES: msgspec.msgpack.encode({"eu": SOME[:1]})}
+    await world.install.machines["s1"].server.meta.transact(put=homes)
+    await create(world, SOME)
+    releases.nodes = [world.node(cluster) for cluster in SOME]
+    for name in "s1", "s2", "s3":
+        await releases.restart(name)
+        await releases.serving()
+    ledgers = [each.held.ledger for m in world.install.machines.values() for each in m.server.shards.values()]
+    assert {ledger.state.format for ledger in ledgers} == {7} and shard().ledger in ledgers
+    assert not releases.nodes[0].stream.link.grant.rounding.reads_unrecorded_each
+    await releases.restart("s4", "s5")
+    assert await releases.serving() and shard().ledger.state.format == LATEST_FORMAT

@@ -60,7 +60,15 @@ from switchback.ledger.records import (
 from switchback.ledger.refold import withdraw
 from switchback.ledger.rewind import rewind
 from switchback.ledger.roster import RosterEntry
-from switchback.ledger.seal import LATEST_FORMAT, Missing, MissingReason, Report, Seal, UnconfirmedSpan
+from switchback.ledger.seal import (
+    LATEST_FORMAT,
+    Format,
+    Missing,
+    MissingReason,
+    Report,
+    Seal,
+    UnconfirmedSpan,
+)
 from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.ledger.totals import add_minutes
@@ -101,10 +109,10 @@ class Ledger:
     def restore(cls, checkpoint: bytes) -> "Ledger":
         return cls(decode(_state_decoder, checkpoint, "checkpoint"))
 
-    @property
-    def owes_upgrade(self) -> bool:
-        """Whether its next step must begin with an `Upgrade` to the latest format."""
-        return self._is_unlogged or self.state.format < LATEST_FORMAT
+    def upgrade_due(self, format: Format = LATEST_FORMAT) -> Upgrade | None:
+        """What its next step must begin with, if its owner writes that format."""
+        is_due = self._is_unlogged or self.state.format < format
+        return Upgrade(max(format, self.state.format)) if is_due else None
 
     @property
     def work_bytes(self) -> int:

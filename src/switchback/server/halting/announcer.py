@@ -114,7 +114,7 @@ class Announcer:
         basis = await self._findings.basis(record)
         if not basis.has_seals or basis.key == self.announced(record.name).judged:
             return
-        verdict, headline, halting, _ = judged = await self._findings.verdict(record)
+        verdict, headline, halting = judged = await self._findings.verdict(record)
         key = "" if judged == FAILED else basis.key
         if halting and _halts_now(self._core.catalog.record_of(record.name), halting, self._now_us()):
             # The basis is not noted as judged, so whichever server comes next repeats a halt that failed.

@@ -228,7 +228,7 @@ class CommitLoop:
                 continue
             share_bytes = min(max(1, int(budget_bytes * share)), self._budget.bytes)
             ready, shard.blind_us = None, self._feeds.blind_spots.length_us(shard.cluster)
-            shard.home = self._owned.home_of(shard.cluster)
+            shard.home, shard.most_format = self._owned.home_of(shard.cluster), self._owned.most_format
             with owned.containing_faults():
                 if full:
                     ready = shard.frozen_step(self._may_seal, owned.marks)

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from switchback.clock import Clock
+from switchback.ledger.seal import LATEST_FORMAT, Format
 from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
@@ -97,6 +98,10 @@ class OwnedShards:
         """The region in which to keep its raw copies. One that is owned elsewhere must not rest on it."""
         assignment = self._membership.assignment
         return assignment.home_of(cluster) if assignment.may_own(self._membership.identity, cluster) else ""
+
+    @property
+    def most_format(self) -> Format:
+        return self._membership.assignment.most_format or LATEST_FORMAT
 
     def welcome(self) -> Welcome:
         servers = [server for server in self._membership.servers.values() if server.live]

@@ -16,7 +16,7 @@ import msgspec
 from switchback.clock import SECOND_US
 from switchback.ledger import lost, rewind, sealing
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Join, Mark, Open, Resume, Rewind, Split, Step, Unlist, Upgrade
+from switchback.ledger.records import Join, Mark, Open, Resume, Rewind, Split, Step, Unlist
 from switchback.ledger.refold import everything
 from switchback.ledger.seal import LATEST_FORMAT, Report, Seal
 from switchback.ledger.sources import away_from_us, uncounted_from_us
@@ -104,6 +104,7 @@ class Shard:
         self.ledger = ledger
         self.blind_us: float = 0
         """So much of the latest silence may be the servers' fault, and makes no stream missing or gone."""
+        self.most_format = LATEST_FORMAT
         self.home = ""
         """The region that is to keep its next step, if its cluster has one."""
         self._senders = senders
@@ -132,7 +133,7 @@ class Shard:
     def _is_migrating(self) -> bool:
         """Its log so far is of an older format, which no later owner should have to replay."""
         head = self.log.head
-        return self.ledger.owes_upgrade and (head.tail or head.checkpoint) is not None
+        return bool(self.ledger.upgrade_due(self.most_format)) and (head.tail or head.checkpoint) is not None
 
     @property
     def _history_begins(self) -> int:
@@ -158,6 +159,8 @@ class Shard:
             and state.roster.active(hello.stream)
         ):
             cache, rounding = state.targets.state_of(hello.node), self._catalog.rounding(self.cluster)
+            if state.format < 8:
+                rounding = msgspec.structs.replace(rounding, reads_unrecorded_each=False)
             if self.ledger.is_too_old.get(hello.stream):
                 grants = old_agents.without_series(grants)
             return Grant(
@@ -259,8 +262,8 @@ class Shard:
         self._owner_worked_us = worked_us
         step = self._new_step()
         step.keeps_late_rows, step.keeps_every_row = self._keeps_late_rows, self._catalog.lacks_experiment
-        if ledger.owes_upgrade:
-            step.apply(Upgrade(LATEST_FORMAT))
+        if upgrade := ledger.upgrade_due(self.most_format):
+            step.apply(upgrade)
         if rewinds:
             step.apply(Rewind())
         for record in lost.records_due(state, self._catalog.with_gaps):
@@ -343,8 +346,8 @@ class Shard:
             else None
         )
         step = self._new_step()
-        if state_before and ledger.owes_upgrade:
-            step.apply(Upgrade(LATEST_FORMAT))
+        if state_before and (upgrade := ledger.upgrade_due(self.most_format)):
+            step.apply(upgrade)
         self._senders.unpark()
         for sender in self._senders.in_turn():
             step.greet_again(sender)

@@ -55,7 +55,7 @@ class TallyArchiver:
             self._storing, still_open = None, set(map(id, state.tallies))
             yield from (record for tally, record in stored if id(tally) in still_open)
         held = [each for each in overdue(state) if summaries_in(each)]
-        if (summaries := sum(map(summaries_in, held))) > limits.OPEN_SUMMARIES:
+        if (summaries := sum(map(summaries_in, held))) > limits.OPEN_SUMMARIES and state.format > 7:
             held.sort(key=attrgetter("plan.end_us"))
             while (
                 held and summaries > limits.OPEN_SUMMARIES * 3 // 4

@@ -6,6 +6,9 @@ but claims no seniority, so the harm watch and retention stay with the release o
 Nor is any experiment dealt to its reader, or stored with anything that the earlier release cannot load.
 It never moves on alone, since no other could then take over.
 Once one has moved on, all upgraded servers follow, one of them assigns, and no earlier release gets a shard.
+
+A home's shards can have no owner abroad, so an upgraded server in a home does take shards meanwhile. It keeps
+their ledgers at the earlier release's format, whose rules it knows, so they can still go to any server.
 """
 
 from collections.abc import Collection, Iterable
@@ -13,14 +16,15 @@ from collections.abc import Collection, Iterable
 from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
-from switchback.ledger.seal import LATEST_FORMAT
+from switchback.ledger.seal import LATEST_FORMAT, Format
 from switchback.schedule.experiment import Experiment
+from switchback.segments.layout import region_of
 from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.heartbeat import Heartbeat
 
 UNABLE_FOR_US = 15 * SECOND_US
 """Those of an earlier release that live, and cannot work, are waited for this long. They may be starting."""
-FORMAT_OF_0_8 = 7
+FORMAT_OF_0_8: Format = 7
 """Servers that read it know of pauses, teams, homes and implied guardrails."""
 
 
@@ -50,10 +54,10 @@ def left_behind(heartbeats: Collection[Heartbeat]) -> set[str]:
 
 
 class FormatGate:
-    def __init__(self, server: str) -> None:
+    def __init__(self, server: str, zone: str = "") -> None:
         self.is_open = False
         """For good: the server's heartbeat says so to its next start."""
-        self._server = server
+        self._server, self._zone = server, zone
         self._needed_us: int | None = None
         """When an earlier release was last seen to be able, or first seen at all."""
 
@@ -71,11 +75,14 @@ class FormatGate:
         is_needed = bool(earlier) and now_us < self._needed_us + UNABLE_FOR_US
         self.is_open |= have_moved_on(heartbeats) or (has_successor and not is_needed)
 
+    def takes_shards(self, assignment: Assignment) -> bool:
+        return self.is_open or region_of(self._zone) in assignment.homes
+
     def to_obey(self, assignment: Assignment) -> Assignment:
         """It may still name the owners that this server had before its upgrade."""
+        if self.is_open:
+            return assignment
+        if self.takes_shards(assignment):
+            return replace(assignment, most_format=FORMAT_OF_0_8)
         members = {name: each for name, each in assignment.members.items() if each.worker_of != self._server}
-        return (
-            assignment
-            if self.is_open or members == assignment.members
-            else replace(assignment, members=members)
-        )
+        return assignment if members == assignment.members else replace(assignment, members=members)

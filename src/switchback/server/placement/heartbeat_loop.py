@@ -75,7 +75,7 @@ class HeartbeatLoop:
         self._leavers = Leavers(meta)
         self._since_revision = 0
         self._starting = True
-        self._gate = FormatGate(membership.name)
+        self._gate = FormatGate(membership.name, membership.identity.zone)
         self._last_gist: object = None
         self._news = asyncio.Event()
 
@@ -249,7 +249,7 @@ class HeartbeatLoop:
             loads=dict(islice(loads.items(), MAX_SHARDS)),
             at_us=now and now.middle_us,
             bookmark=self._time.bookmark(),
-            owners=owners if self._gate.is_open else (),
+            owners=owners if self._gate.takes_shards(self._assignment) else (),
             reader_fails=self._readers.failing or contact.bucket_works is False,
             cannot_call=tuple(sorted(contact.apart.union(*(report.cannot_call for report in reports)))),
             kept_out=tuple(sorted({tag for report in reports for tag in report.kept_out})),

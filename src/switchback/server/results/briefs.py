@@ -28,12 +28,12 @@ class Brief(NamedTuple):
 
 
 class Judged(NamedTuple):
+    """Servers send it to each other as an array of just this length, so it can gain no field."""
+
     verdict: Verdict
     headline: str
     halting: HaltingVerdict | None
     """Set if the results call for a halt."""
-    end_block: int = 0
-    """It rests on the blocks before this one."""
 
 
 FAILED = Judged(

@@ -50,8 +50,7 @@ def beside(
 
 
 def judged(found: Results) -> Judged:
-    end_block = found.seals.last_block + 1 if found.seals else 0
-    return Judged(found.verdict, found.headline, halting_verdict(found), end_block)
+    return Judged(found.verdict, found.headline, halting_verdict(found))
 
 
 async def judged_or_failed(name: str, analysis: Awaitable[Results]) -> Judged:
