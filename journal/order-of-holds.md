@@ -24,6 +24,15 @@ longest hold first, later holds by turns with no toss, variants against neighbou
 The third layout misses the goal for coverage, and no tuning can mend that. By day 7 about one run in thirteen has met no stall, and so has a sound change's data.
 Its calibration had also lowered two targets, for a 1% gain and for the day of a 3% gain. Those are the release's again.
 
+## How we know that it is the release's
+
+| Check against a built 0.8.0 | Outcome |
+|---|---|
+| 2,614 drawn files were stored by 0.8.0, with every coin, holds, candidates and both layouts. Of those, 495 were then edited. | Every cluster's arms and holds are the same. The same files also give the same stored bytes. |
+| 262 cases of the calibration ran on one fresh seed each, with 2,235 looks in all. Those on 40 clusters or at 20/5 were left out. | No verdict differs. Intervals differ only in 13 cases with neighbours, whose effect in washouts has a fix. |
+
+So the method's figures for 0.8.0 stand, and we did not measure them again. Its figures for the harm watch are of today's watch, but were measured under the third layout.
+
 ## What it costs
 
 A large gain waits until day 11 again, and a 1% gain is found less often. Experiments that start together get no variants, so they are withheld more often.

@@ -103,6 +103,12 @@ def from_panel(panel: Panel, experiment: Experiment) -> Results:
     )
 
 
+def from_record(
+    seals: Iterable[Seal], record: ExperimentRecord, others: Sequence[ExperimentRecord]
+) -> Results:
+    return results(Panel.of(seals), record, others)
+
+
 def setting_aside(panel: Panel, experiment: Experiment, stretches: Iterable[range]) -> Results:
     """Those pairs, once the experiment has ended."""
     start_of, end_us = experiment.start_of, experiment.end_us

@@ -1,6 +1,7 @@
 """Every case, one module for each promise."""
 
 from verification.calibration.suites import (
+    any_traffic,
     buckets,
     caches,
     candidates,
@@ -32,6 +33,7 @@ SUITES = (
     launch,
     candidates,
     statistics,
+    any_traffic,
     stalls,
     neighbours,
     halting,
