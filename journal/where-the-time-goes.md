@@ -20,7 +20,60 @@ The commit path has been rebuilt since, and the ledger has a new format. Did tha
 - **Speed** is that of a small loop, against the median server's, timed once. It varied by a factor of two between runs on one machine, so it shows only large differences.
 - The senders are the bulk sender, with the SDK's own link and pacing. Each table is one run.
 
-## Farepath at full size, before this release's work on speed
+## Farepath at full size, on the new commit path
+
+This is the run of the next section again, at e9b7b418, with ledgers of format 8, on three fresh servers of two cores and a sender of six. All 669,095,051 measurements were found in both experiments.
+No server was taken for dead, and no shard moved. The one negative rate below is an error of the meter, which we have not traced.
+
+|  | Measured | Limit | How the limit is counted |
+|---|---|---|---|
+| Seconds from the first row to `results` | 322.3 | 313.0 | The last block ends at 310 s, and a seal waits 3 s for nodes that are new |
+| Million a second, steady | 2.0 | 2.0 | What was offered |
+| Cores | 0.483 | 0.025 | 4.0 MB a second at 4.2 ns a byte, the rows at 1.5 ns, and 325 batches a second at 15 µs |
+| CPU-seconds per million | 0.243 | 0.0125 | Cores used: owner 0.129, server 0.119, etcd 0.106, door 0.094, reader 0.021, launcher 0.013 |
+
+| Phase, in seconds | How many | Half | 90% | 99% | The last |
+|---|---|---|---|---|---|
+| A server is ready | 3 | 4.04 | 4.07 | 4.07 | 4.07 |
+| A node joins, before the load | 3,000 | 0.56 | 1.02 | 1.16 | 1.26 |
+| A node joins, under load | 1,655 | 0.58 | 1.00 | 1.14 | 1.24 |
+| A batch is answered, as the load sets in | 9,242 | 0.58 | 0.90 | 1.14 | 1.26 |
+| The same, steady | 101,708 | 0.60 | 0.66 | 1.12 | 1.42 |
+| The last batches are answered | 4,636 | 0.60 | 1.02 | 1.18 | 1.26 |
+| The halt at 150 s reaches a node's machine | 2,994 | 0.08 | 0.10 | 0.12 | 0.12 |
+| From a block's end: a cluster's seal is read | 80 | 12.21 | 12.25 | 12.25 | 12.25 |
+| All of a server's clusters are | 3 | 12.21 | 12.25 | 12.25 | 12.25 |
+| An experiment's `results` are in | 2 | 12.32 | 12.33 | 12.33 | 12.33 |
+| The call of `results` alone | 2 | 0.11 | 0.11 | 0.11 | 0.11 |
+
+| % of a server machine's time | Computing | In the kernel: sockets and files | Network and other programs | Kept by the host | Idle, for the disk | Idle | Queued for a core | Disk in use | MB/s in | MB/s out |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Steady: mean | 6 | 2 | 7 | 3 | 1 | 82 | 2 | 3 | 5 | 2 |
+| The least idle | 7 | 2 | 7 | 4 | 1 | 79 | 3 | 3 | 5 | -1 |
+| From a block's end until 90% are sealed: mean | 8 | 2 | 8 | 3 | 1 | 79 | 3 | 3 | 5 | 4 |
+| The least idle | 10 | 3 | 9 | 5 | 1 | 73 | 5 | 3 | 5 | 3 |
+
+| % of an owner's time | Taking steps | Waiting for peers' disks | Waiting for etcd | Waiting for the tick | Commits a second | % tried again |
+|---|---|---|---|---|---|---|
+| Steady: mean of 3 | 2.0 | 2.7 | 2.4 | 92.9 | 1.0 | 0.0 |
+| The busiest | 2.0 | 2.7 | 3.0 | 92.2 | 1.1 | 0.0 |
+| From a block's end until 90% are sealed: mean of 3 | 2.6 | 3.5 | 2.7 | 91.2 | 1.2 | 0.0 |
+| The busiest | 3.0 | 3.9 | 2.7 | 90.4 | 1.3 | 0.0 |
+
+| Server | Sealed after, s | Oldest watermark, s | Speed | % kept by the host | Million a second | Cores | A commit's steps, ms | Its disks | Its etcd |
+|---|---|---|---|---|---|---|---|---|---|
+| s1 | 12.3 | 11 | 1.00 | 4 | 0.51 | 0.19 | 19 | 26 | 28 |
+| s2 | 12.2 | 11 | 1.84 | 5 | 0.68 | 0.16 | 20 | 26 | 20 |
+| s3 | 12.2 | 11 | 0.88 | 0 | 0.81 | 0.13 | 18 | 27 | 21 |
+
+**The time is where it was.** The machines are 82% idle, and an owner waits for the tick 93% of its time. Of the 9.3 s over the limit, 9.2 are the wait for each cluster's slowest node, which speaks every 10 s.
+
+**There is no tail.** The last cluster sealed 0.04 s after the median one. The slowest 1% of batches missed a tick, and waited for the next.
+
+**The new commit path shows no gain in cost at this size.** A million cost 0.243 CPU-seconds, against 0.200 before. Each is one run, on other machines, whose speeds differ by a factor of two, so that shows no loss either.
+The cost is 19 times this run's limit. Taking steps is 2% of an owner's time, and etcd, the main processes, doors, readers and launchers again take 73% of the CPU. So only fewer messages and wake-ups can lower it.
+
+## Farepath at full size, before the new commit path
 
 40 clusters, 3,000 nodes and 2 million measurements a second for 330 s, with a deploy, a second experiment to halt, and `status` every 10 s. Blocks last 280 s, which is the shortest at which nodes
 speak as seldom as with 20 minutes. A pair of them was sealed and judged. All 669,179,383 measurements were found in both experiments, after all three servers had been killed and started again.
