@@ -46,7 +46,7 @@ def successor(target=None, pending=ON_TREATMENT):
     watch = Mock(duty=Duty(pending, True))
     watch.orders.spec = Mock(timeout_s=1, converges_us=0)
     stream = Mock(ready=False, question=None, news=asyncio.Event(), grant_state=GrantState((), 0, None))
-    stream.configure_mock(first_state=None, now=lambda: None, grant=None)
+    stream.configure_mock(first_state=None, now=lambda: None, link=Mock(grant=None))
     membership, folder = Mock(claim=lambda _, pending: pending, twin=None), Mock(owed_age_us=lambda: 60 * S)
     return Driver(target, Observer(["pool"], S, None), stream, folder, watch, membership, S, SystemClock())
 

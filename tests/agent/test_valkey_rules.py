@@ -129,7 +129,7 @@ def test_tls_checks_the_certificate_and_a_renamed_config_is_explained(bare_rig, 
     bare_rig.start(program("valkey-server"), "cache.conf", stdout=subprocess.DEVNULL)
     url = f"valkeys://127.0.0.1:{port}"
     trusting = Valkey(f"{url}?ssl_ca_certs={tmp_path}/ca.pem", None, DEFAULT_PARAMETERS, 30)
-    until(lambda: "add --apply" in failure(trusting))
+    until(lambda: "use --apply and --read" in failure(trusting))
     assert "CERTIFICATE_VERIFY_FAILED" in failure(Valkey(url, None, DEFAULT_PARAMETERS, 30))
 
 

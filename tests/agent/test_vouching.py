@@ -68,7 +68,7 @@ class Driven:
         self.stream = stream = Mock(first_state=last, question=None, halted_here=False, news=asyncio.Event())
         stream.now = lambda: Interval(pool.now_us, pool.now_us)
         stream.grant_state = Mock(experiments=experiments, time_bounds=Mock(at=lambda us: Interval(us, us)))
-        stream.grant, watch = self.grant, Mock(duty=Duty(folder))
+        stream.link.grant, watch = self.grant, Mock(duty=Duty(folder))
         watch.orders.spec = CommandSpec([], [], [], timeout_s=3, converges_us=60 * S)
         self.observer, state_dir = Observer(["pool"], 5 * S, None), Mock(owed_age_us=lambda: 0, owed_by=int)
         self.driver = Driver(pool, self.observer, stream, state_dir, watch, Membership(), S, pool)
@@ -132,7 +132,7 @@ async def test_a_change_that_no_process_is_there_to_serve_is_neither_vouched_for
     assert not await agent.run(200) and why in agent.observer.state.detail
     why = ""
     assert await agent.run(3)
-    assert len(pool.changes) == 2 and not agent.stream.note_deaths.called
+    assert len(pool.changes) == 2 and not agent.stream.spool.note_deaths.called
 
 
 def hear(agent, undone_us, is_shared=False):
