@@ -6,6 +6,7 @@ from switchback.agent.targets import dry_run
 from switchback.agent.targets.rules import Action, Want, Wanted, choose
 from switchback.agent.targets.state import State
 from switchback.agent.targets.valkey.eviction import Memory, cost, loss
+from switchback.agent.targets.valkey.keys import Keys
 from switchback.agent.targets.valkey.server import DEFAULT_PARAMETERS, Valkey
 from switchback.wire.vouch import CacheQuestion
 from tests.agent.rig import LFU, LRU, Agent, Cache
@@ -93,3 +94,37 @@ def test_only_a_file_that_allows_it_gets_such_a_treatment(rig):
     Agent(rig, "--cluster", cluster, "--name", "w", "--valkey", allowed.url)
     until(lambda: allowed.policy() == LFU)
     assert cache.policy() == "volatile-lru"
+
+
+@pytest.mark.parametrize(
+    ("policy", "info", "keys", "is_lossy"),
+    [
+        (LRU, {}, Keys(9, 0), False),
+        (LRU, {"repl_backlog_active": 1, "mem_replication_backlog": 32 * MB}, Keys(9, 0), True),
+        (LRU, {"repl_backlog_active": 1, "mem_replication_backlog": 1 * MB}, Keys(9, 0), True),
+        (LRU, {"mem_clients_normal": 32 * MB}, Keys(9, 0), True),
+        (LRU, {"used_memory_scripts": 32 * MB}, Keys(9, 0), True),
+        (LRU, {"mem_cluster_links": 32 * MB}, Keys(9, 0), True),
+        (LRU, {"used_memory": 132 * MB, "mem_not_counted_for_evict": 32 * MB}, Keys(9, 0), False),
+        ("volatile-lru", {}, Keys(9, 9), False),
+        ("volatile-lru", {}, Keys(9, 8), True),
+        ("volatile-lru", {"used_memory": 10 * MB}, Keys(9, 8), False),
+    ],
+)
+def test_the_room_for_keys_is_the_limit_less_all_that_cannot_be_evicted(policy, info, keys, is_lossy):
+    plain = {"maxmemory_policy": policy, "maxmemory": 100 * MB, "used_memory": 100 * MB}
+    plain |= {"used_memory_startup": MB, "repl_backlog_size": 32 * MB, "repl_backlog_active": 0}
+    control = Memory.of(plain | {"mem_replication_backlog": 0, "mem_not_counted_for_evict": 0} | info, keys)
+    assert bool(loss(control, control._replace(limit_bytes=60 * MB))) == is_lossy
+
+
+def test_a_real_servers_backlog_counts(bare_rig):
+    cache = Cache(bare_rig, "maxmemory 100mb", "repl-backlog-size 32mb")
+    valkey, arms = (
+        Valkey(cache.url, None, DEFAULT_PARAMETERS, 30),
+        ({"maxmemory": "100mb"}, {"maxmemory": "55mb"}),
+    )
+    assert not valkey.read().destroys(*arms)
+    Cache(bare_rig, f"replicaof 127.0.0.1 {cache.port}")
+    until(lambda: cache.client.info("replication")["repl_backlog_active"])
+    assert "hold no keys" in valkey.read().destroys(*arms)

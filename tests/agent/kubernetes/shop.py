@@ -16,8 +16,9 @@ def container(manifest):
     return manifest["spec"]["template"]["spec"]["containers"][0]
 
 
-def apply(target, restart="", is_control=False, **values):
-    target.apply(Change(values, restart=restart, is_control=is_control), threading.Event())
+def apply(target, restart="", is_control=False, replaces=(), **values):
+    change = Change(values, restart=restart, is_control=is_control, replaces=dict(replaces))
+    target.apply(change, threading.Event())
 
 
 def serves(target, **values):

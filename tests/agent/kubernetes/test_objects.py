@@ -30,7 +30,7 @@ def test_a_change_serves_only_once_no_other_pod_runs_and_a_broken_one_is_undone(
     until(lambda: "CrashLoopBackOff" in target.read().waits_for)
     assert container(shop.get(kind))["image"] == "fares:2"  # Leaving it out of an apply would delete it.
     stayed = shop.pids()
-    apply(target, is_control=True, pool=16)
+    apply(target, is_control=True, replaces={"pool": (16, "crashes")}, pool=16)
     until(lambda: serves(target, pool=16))
     assert shop.pools() == ["16", "16"] and stayed and stayed <= shop.pids()
 

@@ -52,7 +52,9 @@ class Command:
         return Reading(among(self.settings, printed), converging, printed.get("instance"), tells=tells)
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
-        given = msgspec.json.encode(change.values) + b"\n"
+        """It gets the same names every time, so it may replace a whole file with them."""
+        whole = change.others | change.values
+        given = msgspec.json.encode({name: whole[name] for name in self.settings if name in whole}) + b"\n"
         self._run(self._apply, given, interrupted, os.environ | {RESTART_VARIABLE: change.restart})
 
     def refusal(self, values: Settings) -> str | None:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
-from switchback.agent.targets import dry_run, left_behind
+from switchback.agent.targets import dry_run, left_behind, third_values
 from switchback.agent.targets.crashes import Crashes
 from switchback.agent.targets.cut_short import owing_for_cut_short
 from switchback.agent.targets.handovers import Handovers, LastWatchdog, Twin
@@ -299,7 +299,7 @@ class Driver:
             call.result()
             returned = Returned()
         except TargetError as error:
-            returned = Returned(str(error), interrupted.is_set())
+            returned = Returned.of(error, interrupted.is_set())
         finally:
             interrupted.set()
         self._choose(returned, self._clock.monotonic_us(), {})
@@ -466,7 +466,8 @@ class Driver:
         self._membership.pending = pending = state.pending.with_unsettled(state.settings_in(*UNSETTLED))
         reached = self._keeper.inherited and state.last is not None and state.last.local
         unseen = state.settings_in(Phase.INHERITED) | state.treated
-        self._watch.beat(Duty(pending, reached, unseen=unseen, is_shared=self._observer.name_is_shared))
+        duty = Duty(pending, reached, unseen=unseen, is_shared=self._observer.name_is_shared)
+        self._watch.beat(replace(duty, claimed=third_values.claimed(state), shown=state.shown))
 
     async def _answer_question(self, question: CacheQuestion | None, observed: Reading | TargetError) -> None:
         if not question:

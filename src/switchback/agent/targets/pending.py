@@ -31,11 +31,13 @@ class PendingRestore(msgspec.Struct, frozen=True):
     saves: int | None = None
     """These two are from the last reading."""
     unsettled: tuple[str, ...] = ()
-    """Settings with a write that is not serving yet. Whatever they read as, that is an agent's doing."""
+    """Settings with a write that is not serving yet. Any part of it may have landed, or may yet."""
     lagging: tuple[str, ...] = ()
     """Those of them that have read as some value meanwhile, so that a value does not show a change's end."""
     served: dict[str, str] = {}
     """By setting, an experiment whose arm has served since any other last drove it."""
+    wandering: tuple[str, ...] = ()
+    """Settings that have shown an agent's own write as a third value."""
 
     def __bool__(self) -> bool:
         return bool(self.control)
@@ -57,7 +59,8 @@ class PendingRestore(msgspec.Struct, frozen=True):
 
     def keeping(self, names: Collection[str]) -> "PendingRestore":
         control, applied, served = (among(names, each) for each in (self.control, self.applied, self.served))
-        kept = replace(self, control=control, applied=applied, served=served)
+        wandering = tuple(name for name in self.wandering if name in names)
+        kept = replace(self, control=control, applied=applied, served=served, wandering=wandering)
         return kept.with_unsettled(self.unsettled) if kept else PendingRestore()
 
     def with_unsettled(self, names: Iterable[str]) -> "PendingRestore":
@@ -82,6 +85,7 @@ class PendingRestore(msgspec.Struct, frozen=True):
             if all(each.served.get(name) == experiment for each in (self, older) if name in each.control)
         }
         both = replace(self, control=control, applied=applied, saved=self.saved or older.saved, served=served)
+        both = replace(both, wandering=tuple(sorted({*self.wandering, *older.wandering})))
         return both.with_lagging(older.lagging).with_unsettled(self.unsettled + older.unsettled)
 
     def covers(self, control: Settings, values: Settings) -> bool:
@@ -90,6 +94,10 @@ class PendingRestore(msgspec.Struct, frozen=True):
             or (self.control.get(name) == control[name] and value in self.applied.get(name, ()))
             for name, value in values.items()
         )
+
+    def values_of(self, name: str) -> tuple[Any, ...] | None:
+        """Control, and then the others that agents may have set. None if those can be any."""
+        return (self.control[name], *self.applied[name]) if name in self.applied else None
 
     @property
     def movable(self) -> frozenset[str]:

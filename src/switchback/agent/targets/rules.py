@@ -8,8 +8,9 @@
    target already reads as, since it undoes a change half way, must wait for all of that time.
 3. A treatment that fails or is stuck goes back to control. Each retry, of anything, waits twice as long.
 4. A running `apply` is interrupted if its treatment is no longer wanted, or if a restore waits for it.
-5. Somebody else's value is left alone. If that is control, in place of treatment, they probably have an
-   incident on their hands. So that treatment is applied no more, until somebody sets it by hand again.
+5. Somebody else's value is left alone, in every phase (third_values.py). If that is control, in place of
+   treatment, they probably have an incident on their hands. So that treatment is applied no more, until
+   somebody sets it by hand again.
 6. Control needs no reading, since a treatment may be why there is none. It is applied once the treatment is
    no longer wanted, or nothing could be read for `converges_us`.
 7. A deploy tool that puts control back has only applied its manifest. The write is made again, after a wait
@@ -26,6 +27,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from switchback.agent.targets import third_values
 from switchback.agent.targets.pending import PendingRestore
 from switchback.agent.targets.state import UNSETTLED, Backoff, Overwrite, Phase, State, Write
 from switchback.agent.targets.target import (
@@ -34,6 +36,7 @@ from switchback.agent.targets.target import (
     Reading,
     TargetDownError,
     TargetError,
+    ThirdValueError,
     among,
 )
 from switchback.clock import SECOND_US
@@ -89,6 +92,13 @@ class Running(NamedTuple):
 class Returned(NamedTuple):
     failure: str = ""
     interrupted: bool = False
+    third_values: frozenset[str] = frozenset()
+    """The settings for whose sake it wrote nothing."""
+
+    @staticmethod
+    def of(error: TargetError, interrupted: bool = False) -> "Returned":
+        found = error.settings if isinstance(error, ThirdValueError) else frozenset()
+        return Returned(str(error), interrupted, found)
 
 
 Observed = Reading | TargetError | Running | Returned
@@ -123,6 +133,7 @@ def choose(state: State, wanted: Wanted, observed: Observed, now_us: int, conver
 
     reading = observed if isinstance(observed, Reading) else None
     if reading:
+        state = third_values.after_reading(state, reading)
         state = _after_reading(_after_others_asked(state, wanted, reading, now_us), wanted, reading, now_us)
     else:
         state = _after_no_reading(state, now_us)
@@ -163,6 +174,12 @@ def needs_no_reading(state: State, wanted: Wanted, now_us: int, converges_us: in
 
 
 def _before_apply(state: State, change: Change) -> State:
+    if change.values:
+        change = change._replace(
+            replaces=third_values.replaceable(state, change.values),
+            others=third_values.standing(state, change.values),
+        )
+    assert state.settings_in(Phase.FOREIGN).isdisjoint(change.values), "a third value is left alone"
     writes = dict(state.writes)
     for name, value in change.values.items():
         last, control = writes.get(name), state.pending.control[name]
@@ -191,6 +208,7 @@ def _after_apply(state: State, returned: Returned, now_us: int, converges_us: in
     written = among(change.values, state.writes)
     writes = {name: w._replace(phase=phase, until_us=now_us + converges_us) for name, w in written.items()}
     state = state._replace(writes=state.writes | writes, applying=None)
+    state = third_values.after_write(state, change.values, bool(returned.failure), returned.third_values)
     if returned.failure and not returned.interrupted:
         what = "save control for its next start" if change.save else f"apply {change.values!r}"
         return _back_off(
@@ -214,9 +232,6 @@ def _after_others_asked(state: State, wanted: Wanted, reading: Reading, now_us: 
     asked = reading._replace(values=reading.asked, converging=False)
     for name in state.settings_in(Phase.CONVERGING, Phase.SERVING) & reading.asked.keys():
         if asked.holds(among([name], (write := writes[name]).values)):
-            continue
-        if name in state.pending.not_back(asked).keys() - state.pending.to_restore(asked).keys():
-            del writes[name]
             continue
         writes[name] = write._replace(phase=Phase.UNFINISHED)
         if why := reading.synced.get(name):
@@ -352,7 +367,7 @@ def _take_on(
             continue  # Another control comes first.
         if not values and control.keys() & pending.control:
             continue
-        if reading.converging and not control.items() <= among(state.writes, pending.control).items():
+        if reading.converging and not control.items() <= among(state.touched, pending.control).items():
             continue  # Only what it already holds.
         if not reading.converging and (found := reading.differences(among(control.keys() - ours, control))):
             text = f"It is not on the control of {name}, so it is left alone: {found}."
@@ -422,14 +437,18 @@ def _let_go(state: State, wanted: Wanted, reading: Reading, arms: list[Settings]
     pending = state.pending
     if not (pending.saved or wanted.keep_pending):
         undriven = pending.control.keys() - reading.values.keys()
-        pending = pending.keeping({*chain(*arms), *restore, *pending.not_back(reading), *undriven})
+        with_them = (name for name, write in state.writes.items() if write.values.keys() & restore.keys())
+        owed = *restore, *with_them, *pending.not_back(reading)
+        pending = pending.keeping({*chain(*arms), *owed, *undriven})
     found = {
         name: Write(Phase.SERVING, values)
         for values in arms
         for name, value in values.items()
         if reading.holds({name: value})
     }
-    return state._replace(pending=pending, writes=among(pending.control, found | state.writes))
+    now_control = state.settings_in(Phase.FOREIGN).intersection(chain(*arms))  # Of a later experiment.
+    writes = found | among(state.writes.keys() - now_control, state.writes)
+    return state._replace(pending=pending, writes=among(pending.control, writes))
 
 
 def _note_served(state: State, wanted: Wanted) -> State:

@@ -7,14 +7,14 @@ A setting that the agent has not touched has no phase. One that it has is in the
         | fails, or is interrupted           | does not, in time
         +------------> UNFINISHED <----------+
 
-A new write, from any phase, is APPLYING. Until one is SERVING, whatever the setting reads as is the agent's
-own doing. Once it is, any other value is somebody else's, and the setting has no phase again.
-A target that tells what it was asked for shows somebody else's write at once, even while CONVERGING.
+A new write is APPLYING. Until it is SERVING, either arm's value is the agent's own doing. Once it is, the
+other arm's is somebody else's, and the setting has no phase again. A target that tells what it was asked for
+shows that at once, even while CONVERGING. A third value makes it FOREIGN, from any phase (third_values.py).
 """
 
 from collections.abc import Collection
 from enum import Enum, auto
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from switchback.agent.targets.pending import PendingRestore
 from switchback.agent.targets.target import Change, Reading, TargetError
@@ -29,6 +29,8 @@ class Phase(Enum):
     """Any part of the write may have landed, or may yet."""
     INHERITED = auto()
     """An earlier agent may have made a write that has yet to land. Or this one has lost sight of its own."""
+    FOREIGN = auto()
+    """Somebody else has set a value that is no arm's."""
 
 
 UNSETTLED = Phase.APPLYING, Phase.CONVERGING, Phase.UNFINISHED
@@ -81,6 +83,14 @@ class State(NamedTuple):
     unreadable_from_us: int | None = None
     """When the readings began to fail, if the latest did."""
     overwrite: Overwrite | None = None
+    shown: Settings = {}  # noqa: RUF012
+    """The last value that a reading gave for each setting."""
+    proven: dict[str, tuple[Any, ...]] = {}  # noqa: RUF012
+    """By setting, the treatments that have read back as they were written."""
+    untried: frozenset[str] = frozenset()
+    """The settings that have been given another treatment, which may read back as any value."""
+    broken_off: frozenset[str] = frozenset()
+    """The settings whose write has failed since the last reading, perhaps half way."""
 
     def settings_in(self, *phases: Phase) -> frozenset[str]:
         return frozenset(name for name, write in self.writes.items() if write.phase in phases)
@@ -105,13 +115,18 @@ class State(NamedTuple):
         return self._replace(writes=self.writes | writes, rolled_back=self.rolled_back.difference(explained))
 
     @property
+    def touched(self) -> frozenset[str]:
+        """The settings whose last write may be an agent's."""
+        return frozenset(self.writes) - self.settings_in(Phase.FOREIGN)
+
+    @property
     def unproven(self) -> frozenset[str]:
         """The settings whose value says nothing of what is serving."""
         return frozenset(name for name, write in self.writes.items() if write.reads_as_before)
 
     def moved(self, reading: Reading) -> frozenset[str]:
         """The settings that may be off control by an agent's doing."""
-        unknown = reading.unknown & self.pending.movable & self.writes.keys()
+        unknown = reading.unknown & self.pending.movable & self.touched
         return self.settings_in(*UNSETTLED).union(self.pending.to_restore(reading), unknown)
 
     def undoes_treatment(self, observed: Reading | TargetError) -> bool:

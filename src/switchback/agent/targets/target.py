@@ -32,6 +32,14 @@ class TargetDownError(TargetError):
     """Its settings, for its next start, since the last reading."""
 
 
+class ThirdValueError(TargetError):
+    """Somebody else has set these since they were read, so nothing was written."""
+
+    def __init__(self, settings: Collection[str]) -> None:
+        super().__init__(f"somebody else has just set {min(settings)}")
+        self.settings = frozenset(settings)
+
+
 class Usage(NamedTuple):
     """The requests that a target has served, by its own count."""
 
@@ -74,6 +82,8 @@ class Reading(NamedTuple):
     """No process serves its settings, whatever they are. It is converging, but no arm is to blame."""
     asked: Settings = {}  # noqa: RUF012
     """What it is converging to, or has. It shows a change as soon as `apply` has returned."""
+    is_atomic: bool = False
+    """A write lands whole or not at all."""
     synced: dict[str, str] = {}  # noqa: RUF012
     """The settings that a deploy tool wrote last, with all else. For each: which tool, and how to stop it."""
     deaths: tuple[str, ...] | None = None
@@ -117,6 +127,21 @@ class Change(NamedTuple):
     restart: str = ""
     """If this differs from the last, restart whatever a change would, even if the values are the same."""
     is_control: bool = False
+    replaces: dict[str, tuple[Any, ...]] = {}  # noqa: RUF012
+    """By setting, the values that are the agent's to replace, control first. With none listed, any is.
+
+    Somebody may have set another since the last reading. An adapter that can see that leaves it alone."""
+    others: Settings = {}  # noqa: RUF012
+    """The target's other settings as they stand, for an adapter that can only write them all."""
+
+    def may_replace(self, name: str, found: Any, means: Callable[[Any, Any], bool] = operator.eq) -> bool:
+        return name not in self.replaces or any(means(found, ours) for ours in self.replaces[name])
+
+    def without(self, third_values: Collection[str]) -> "Change":
+        """Control still goes to the other settings. A part of a treatment would be no arm, so that fails."""
+        if third_values and not self.is_control:
+            raise ThirdValueError(third_values)
+        return self._replace(values=among(self.values.keys() - set(third_values), self.values))
 
 
 class Target(Protocol):

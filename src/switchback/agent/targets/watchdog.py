@@ -41,6 +41,7 @@ from switchback.agent.targets.state import State
 from switchback.agent.targets.target import Reading, TargetDownError, TargetError
 from switchback.clock import SECOND_US, SystemClock
 from switchback.errors import NotFoundError, UnavailableError
+from switchback.node.stamper import Settings
 from switchback.service.logs import start_logging
 from switchback.wire.vouch import MAX_DETAIL_CHARACTERS, CacheState
 
@@ -74,6 +75,10 @@ class Duty(msgspec.Struct, frozen=True):
     """Settings that may have been written last with treatment. They get control, even if they show it."""
     is_shared: bool = False
     """Another agent drives the target too, and must be told that this control is no rollback by hand."""
+    claimed: frozenset[str] = frozenset()
+    """Settings that may show the agent's last write as a third value."""
+    shown: Settings = {}
+    """As in `State`."""
 
 
 class _Beat(msgspec.Struct, array_like=True):
@@ -160,7 +165,7 @@ class _Restorer:
         self._orders = orders
         self._state_dir = StateDir(Path(orders.state_dir))
         self._target = orders.spec.open()
-        self._state = State().inheriting(duty.pending, duty.unseen)
+        self._state = State(shown=duty.shown, untried=duty.claimed).inheriting(duty.pending, duty.unseen)
         self._reached, self._is_shared = duty.reached, duty.is_shared
         self._down = False
         self._problem = ""
@@ -216,7 +221,7 @@ class _Restorer:
         try:
             self._target.apply(change, threading.Event())
         except TargetError as error:
-            return Returned(str(error))
+            return Returned.of(error)
         if change.values:
             log.warning("The agent is gone, so the watchdog has applied control: %r", change.values)
         return Returned()

@@ -5,11 +5,12 @@ Each kind names the workloads whose pods would serve its settings, and `Kubernet
 
 import hashlib
 import re
-import secrets
 import threading
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from functools import partial
+
+from lightkube import ApiError
 
 from switchback.agent.targets.kubernetes import deploy_tools, names
 from switchback.agent.targets.kubernetes.api import Api
@@ -28,7 +29,7 @@ from switchback.agent.targets.kubernetes.workload import (
     why_not_rolling,
     why_unserved,
 )
-from switchback.agent.targets.target import Change, Reading, TargetError
+from switchback.agent.targets.target import Change, Reading, TargetError, ThirdValueError
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.node.stamper import Settings
@@ -76,8 +77,22 @@ class KubernetesObject(ABC):
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
         self._marked -= change.values.keys()
-        self.api.in_time(lambda: self._write(change, dry_run=False))
+        self.api.in_time(lambda: self._write_own(change))
         self._marked |= set() if change.is_control else change.values.keys()
+
+    def _write_own(self, change: Change) -> None:
+        while change.values:
+            try:
+                return self._write(change, dry_run=False)
+            except ThirdValueError as error:
+                change = change.without(error.settings)
+
+    def _refuse_third_values(self, change: Change, fields: dict[str, Field], whole: Json) -> None:
+        """`whole` is the version that a write is about to replace, so no edit can come in between."""
+        if third := [
+            n for n, field in fields.items() if not change.may_replace(n, field.read(whole), names.means)
+        ]:
+            raise ThirdValueError(third)
 
     def refusal(self, values: Settings) -> str | None:
         def try_them() -> str:
@@ -126,22 +141,23 @@ class KubernetesObject(ABC):
     def _marks(self, change: Change) -> dict[Path, object]:
         return {self._mark(n): None if change.is_control else self.settings[n] for n in change.values}
 
-    def _set(self, change: Change, dry_run: bool) -> None:
+    def _set(self, change: Change, dry_run: bool) -> Json:
         """A field that is gone keeps no other from control."""
 
         def paths(whole: Json) -> dict[Path, object]:
-            found, failures = {}, []
+            fields, found, failures = {}, {}, []
             for name, value in change.values.items():
                 try:
-                    field = self._field(self.settings[name], whole)
+                    field = fields[name] = self._field(self.settings[name], whole)
                     found[field.path] = field.written(value)
                 except TargetError as error:
                     failures.append(error)
             if failures and not (found and change.is_control):
                 raise failures[0]
+            self._refuse_third_values(change, fields, whole)
             return found | self._marks(change)
 
-        self.api.write(self.ref, paths, dry_run=dry_run)
+        return self.api.write(self.ref, paths, dry_run=dry_run)
 
 
 class Template(KubernetesObject):
@@ -174,12 +190,20 @@ class Template(KubernetesObject):
         return self._workloads[0].waits_for(seen[0], asked, lambda pod: has(pod.made_from, values))
 
     def _write(self, change: Change, dry_run: bool) -> None:
-        self._workloads[0].roll(
-            change,
-            lambda template: self._of_pod(change.values, template),
-            self._marks(change),
-            dry_run=dry_run,
-        )
+        def values(whole: Json) -> Values:
+            fields = {name: self._field(self.settings[name], whole) for name in change.values}
+            self._refuse_third_values(change, fields, whole)
+            return self._of_pod(change.values, whole["spec"]["template"])
+
+        def had_treatment(pod: Pod) -> bool:
+            return any(
+                has(pod.made_from, {self._fields[self.settings[name]]: value})
+                for name, control in change.values.items()
+                for value in change.replaces.get(name, ())
+                if value != control
+            )
+
+        self._workloads[0].roll(change, values, self._marks(change), had_treatment, dry_run=dry_run)
 
 
 class Autoscaler(KubernetesObject):
@@ -245,10 +269,15 @@ class ConfigMap(KubernetesObject):
     each new one is annotated with a digest of the value that the key had by then.
 
     A pod that has lived through a change of a key may have either value, whatever its digest: a container
-    reads it again when it restarts. So each change begins an edition, and no pod of an earlier one stays."""
+    reads it again when it restarts. So each change begins an edition, and no pod of an earlier one stays.
+    It is named for the ConfigMap's version, so a write that is repeated replaces no pod twice."""
 
     _outdated = False
     """A key has changed since the templates' edition began."""
+    _starts: dict[str, int] | None = None
+    """By pod, its restarts at the last reading, if the ConfigMap had an agent's treatment then."""
+    _started_on_treatment: frozenset[str] = frozenset()
+    """The pods that have read it between two such readings, whatever their annotations say."""
 
     @property
     def _edition(self) -> Field:
@@ -287,6 +316,7 @@ class ConfigMap(KubernetesObject):
     def _waits_for(self, whole: Json, asked: Settings, seen: list[Seen]) -> str:
         digests = self._digests(asked)
         is_treated = any(find(whole, self._mark(name)) for name in asked)
+        self._note_starts(is_treated, seen)
         writers = [managers(whole, self._field(self.settings[name], whole).path) for name in asked]
 
         def has_key(pod: Pod, field: Field, its: list[Json]) -> bool:
@@ -310,18 +340,35 @@ class ConfigMap(KubernetesObject):
             waits.append(workload.waits_for(its, asked, partial(is_current, template)))
         return next(filter(None, waits), "")
 
+    def _note_starts(self, is_treated: bool, seen: list[Seen]) -> None:
+        last, starts = self._starts, {pod.uid: pod.restarts for each in seen for pod in each.pods}
+        started = dict(starts.items() - last.items()) if is_treated and last is not None else {}
+        self._started_on_treatment = self._started_on_treatment.union(started).intersection(starts)
+        self._starts = starts if is_treated else None
+
     def _write(self, change: Change, dry_run: bool) -> None:
-        before, digests, new = self.api.get(self.ref), self._digests(change.values), secrets.token_hex(8)
+        """One workload's failure keeps no other from the change."""
+        before, digests = self.api.get(self.ref), self._digests(change.values)
         keys = {self._field(self.settings[name], before): value for name, value in change.values.items()}
         self._outdated |= not (dry_run or has(before, keys))
+        version = self._set(change, dry_run)["metadata"]["resourceVersion"]
+        marks = {Field(path): text or UNSET for path, text in self._marks(change).items()}
 
-        def annotations(template: Json) -> Values:
-            stands = has(template, digests) and not self._outdated
-            return {**digests, self._edition: self._edition.read(template) if stands else new}
+        def annotations(whole: Json) -> Values:
+            stands = has(template := whole["spec"]["template"], digests) and not self._outdated
+            return {**digests, **marks, self._edition: self._edition.read(template) if stands else version}
 
-        self._set(change, dry_run)
+        def had_treatment(pod: Pod) -> bool:
+            return pod.uid in self._started_on_treatment or not has(pod.made_from, marks)
+
+        failures = []
         for workload in self._workloads:
-            workload.roll(change, annotations, {}, dry_run=dry_run)
+            try:
+                workload.roll(change, annotations, {}, had_treatment, dry_run=dry_run)
+            except (ApiError, TargetError) as error:
+                failures.append(error)
+        if failures:
+            raise failures[0]
         self._outdated &= dry_run
 
 

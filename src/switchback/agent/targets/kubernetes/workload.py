@@ -126,12 +126,18 @@ class Workload(Followed):
         return f"{counts}; {why}" if why else counts
 
     def roll(
-        self, change: Change, values_for: Callable[[Json], Values], more: Mapping[Path, Any], *, dry_run: bool
+        self,
+        change: Change,
+        values_for: Callable[[Json], Values],
+        more: Mapping[Path, Any],
+        had_treatment: Callable[[Pod], bool],
+        *,
+        dry_run: bool,
     ) -> None:
-        """`values_for` is given the template. `more` is written to the object at the same time."""
+        """`values_for` is given the object, and says what its template gets. The object gets `more`."""
 
         def paths(whole: Json) -> dict[Path, Any]:
-            values = dict(values_for(template := whole["spec"]["template"]))
+            values, template = dict(values_for(whole)), whole["spec"]["template"]
             if change.restart:
                 values[RESTART] = change.restart
             elif not has(template, values):  # Going back, so the pods that never left can stay.
@@ -145,15 +151,18 @@ class Workload(Followed):
 
         whole = self._api.write(self.ref, paths, dry_run=dry_run)
         if change.is_control and self.ref.kind == STATEFUL_SET:
-            self._delete_broken_pods(whole, values_for(whole["spec"]["template"]))
+            self._delete_broken_pods(whole, had_treatment)
 
-    def _delete_broken_pods(self, whole: Json, control: Values) -> None:
-        """A StatefulSet waits for ever for a pod that treatment broke, even with a template on control."""
+    def _delete_broken_pods(self, whole: Json, had_treatment: Callable[[Pod], bool]) -> None:
+        """A StatefulSet waits for ever for a pod that treatment broke, even with a template on control.
+
+        It would wait for any other unready pod without an agent too, so that stays.
+        """
         generation = whole["metadata"]["generation"]
         while self._api.get(self.ref)["status"].get("observedGeneration", 0) < generation:
             time.sleep(_LOOK_S)  # Until then, it would make the same pod again.
         for pod in self.look(whole).pods:
-            if not (pod.ready or pod.ends or has(pod.made_from, control)):
+            if not (pod.ready or pod.ends) and had_treatment(pod):
                 self._api.delete_pod(pod.name)
 
 

@@ -3,17 +3,23 @@
 1. A policy evicts no keys, those with an expiry, or all. An arm may not reach further than control. That
    holds whatever keys the server has now, since an app may write others at any time.
 2. An arm that evicts may not leave under half of control's room for keys. That room is control's
-   `maxmemory`, or with no limit what the server holds.
+   `maxmemory`, or with no limit what the server holds, less all that the arm cannot evict.
+3. A `volatile` policy cannot evict keys that have no expiry, and INFO does not give their size. So if there
+   are any, they may be nearly all that the server holds.
 
 The experiment's file lifts both with `may_evict`. A lesser cut is a fair experiment, since it evicts only
 keys that control's own policy may. It is allowed, and the check says what it costs.
 """
 
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+from switchback.agent.targets.valkey.keys import Keys
 
 POLICY, LIMIT = "maxmemory-policy", "maxmemory"
 _REACHES = {"noeviction": "no key", "volatile": "only keys with an expiry", "allkeys": "any key"}
+_NO_KEYS = "used_memory_startup", "used_memory_scripts", "mem_clients_normal", "mem_cluster_links"
+"""These count against the limit, as the replication backlog does."""
 
 
 class Memory(NamedTuple):
@@ -22,7 +28,23 @@ class Memory(NamedTuple):
     policy: str
     limit_bytes: int
     used_bytes: int
-    empty_bytes: int
+    fixed_bytes: int
+    """Of those, what is not keys."""
+    lasting_keys: int = 0
+    """Those with no expiry."""
+
+    @staticmethod
+    def of(info: Mapping[str, Any], keys: Keys) -> "Memory":
+        """A backlog counts at its full size, since it grows to that."""
+        held_bytes = info["mem_replication_backlog"]
+        backlog_bytes = max(held_bytes, info["repl_backlog_size"] * info["repl_backlog_active"])
+        return Memory(
+            info["maxmemory_policy"],
+            info["maxmemory"],
+            info["used_memory"] - info["mem_not_counted_for_evict"] + backlog_bytes - held_bytes,
+            backlog_bytes + sum(info.get(name, 0) for name in _NO_KEYS),
+            keys.held - keys.expiring,
+        )
 
     def under(self, parameters: Mapping[str, str]) -> "Memory":
         """A value that the server would refuse changes nothing."""
@@ -48,10 +70,16 @@ def loss(control: Memory, arm: Memory) -> str:
         own, other = (list(_REACHES.values())[each.reach] for each in (arm, control))
         return f"{arm.policy} may evict {own}, and control's {control.policy} evicts {other}"
     had_bytes = control.room_bytes
-    is_halved = 2 * (arm.limit_bytes - arm.empty_bytes) < had_bytes - control.empty_bytes
-    if arm.reach and 0 < arm.limit_bytes < had_bytes and is_halved:
-        return f"a maxmemory of {arm.limit_bytes:,} bytes could evict most of control's {had_bytes:,}"
-    return ""
+    if not (arm.reach and 0 < arm.limit_bytes < had_bytes):
+        return ""
+    kept_bytes, why = arm.fixed_bytes, f"{arm.fixed_bytes:,} of those hold no keys"
+    if arm.policy.startswith("volatile") and arm.lasting_keys:
+        kept_bytes, why = arm.used_bytes, f"keys with no expiry may take up to {arm.used_bytes:,} of those"
+    if 2 * (arm.limit_bytes - kept_bytes) >= had_bytes - kept_bytes:
+        return ""
+    return (
+        f"a maxmemory of {arm.limit_bytes:,} bytes could evict most of control's {had_bytes:,}, since {why}"
+    )
 
 
 def cost(control: Memory, arm: Memory) -> str:

@@ -26,6 +26,7 @@ from redis.retry import Retry
 from switchback.agent.targets.target import Change, Reading, TargetDownError, TargetError, Usage
 from switchback.agent.targets.valkey import eviction
 from switchback.agent.targets.valkey.address import Address, unreadable
+from switchback.agent.targets.valkey.keys import Keys
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.node.stamper import Settings
@@ -42,6 +43,7 @@ _NEEDS = (
     f"The agent needs Valkey, or Redis {OLDEST_MAJOR} or later, and the right to run INFO, CONFIG GET and "
     "CONFIG SET. Where a host forbids CONFIG, use --apply and --read."
 )
+_SECTIONS = "server", "memory", "stats", "replication", "persistence", "cluster", "keyspace", "commandstats"
 _READS_WHEN_DOWN = "cluster-allow-reads-when-down"
 _UNITS = {"b": 1, "k": 10**3, "m": 10**6, "g": 10**9, "kb": 1 << 10, "mb": 1 << 20, "gb": 1 << 30}
 
@@ -156,7 +158,7 @@ class Valkey:
 
     def _read(self) -> Reading:
         pipeline = self._client.pipeline(transaction=False)
-        pipeline.info("server", "memory", "stats", "replication", "persistence", "cluster", "commandstats")
+        pipeline.info(*_SECTIONS)
         pipeline.config_get(*self._parameters.values(), _READS_WHEN_DOWN)
         changed_ns = _changed_ns(self._file.path)
         try:
@@ -174,15 +176,14 @@ class Valkey:
         saves, path = rewrites["calls"] - rewrites["failed_calls"], str(info["config_file"])
         self._file = _ConfigFile(path, changed_ns if path == self._file.path else _changed_ns(path), saves)
         resets = self._count_resets(info)
-        memory = eviction.Memory(
-            info["maxmemory_policy"], info["maxmemory"], info["used_memory"], info["used_memory_startup"]
-        )
+        memory = eviction.Memory.of(info, Keys.of(info))
         return Reading(
             values={name: found[parameter] for name, parameter in self._parameters.items()},
             instance=info["run_id"],
             revision=self._count_revisions(((info["run_id"], resets), found), _writes_in(info)),
             uptime_us=(info["uptime_in_seconds"] + 1) * SECOND_US,
             saves=saves if path else None,
+            is_atomic=True,
             usage=Usage(info["keyspace_hits"], info["keyspace_misses"], resets),
             standby=info["role"] != "master",
             local=self._is_direct(info),
@@ -208,10 +209,24 @@ class Valkey:
 
     def apply(self, change: Change, interrupted: threading.Event) -> None:
         """CONFIG SET is all or nothing, so there is nothing to interrupt."""
-        if change.values:
-            self._set(self._texts(change.values))
+        if change.values and (values := change.without(self._third_values(change)).values):
+            self._set(self._texts(values))
         if change.save:
             self._save()
+
+    def _third_values(self, change: Change) -> list[str]:
+        """The last reading may be from before an outage. A server that will not say still gets control."""
+        if not change.replaces:
+            return []
+        try:
+            with self._calling():
+                found = self._client.config_get(*(self._parameters[name] for name in change.replaces))
+        except redis.ResponseError:
+            return []
+        except redis.RedisError as error:
+            raise TargetError(str(error)) from error
+        values = {name: found[each] for name, each in self._parameters.items() if each in found}
+        return [name for name, value in values.items() if not change.may_replace(name, value, _means)]
 
     def refusal(self, values: Settings) -> str:
         """CONFIG SET is all or nothing, and names the first value that it refuses. So end with a bad one."""
