@@ -121,6 +121,8 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Measuring from a central store](central-stores.md)
 - [A gauge over a counter](cost-as-a-metric.md)
 - [Kubernetes objects as targets](kubernetes.md)
+- [Whose value a setting has](third-values.md)
+- [A cache's turnover](turnover.md)
 
 ### Counting and sealing
 

@@ -6,8 +6,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A call that got 202 could be lost](accepted-call-is-lost.md)
 - [An address that moved to another server left the first on treatment](address-moved-to-another-server.md)
 - [On a full disk the agent accepted calls that it did not keep, or crashed](agent-202-on-a-full-disk.md)
+- [The agent deleted a pod that was on control](agent-deletes-a-pod-on-control.md)
 - [On a busy machine the agent's watchdog killed it](agent-lists-every-socket.md)
 - [An agent's restart sealed a block before its clients' 5 s were up](agent-restart-seals-early.md)
+- [A restarted agent undid the team's hotfix](agent-undoes-a-hotfix.md)
 - [The agent vouched from the server that its address had left](agent-vouches-from-the-server-that-an-address-left.md)
 - [Two live agents with one name vouched for each other's caches](agents-of-one-name.md)
 - [An agent's write was taken for a rollback by hand](agents-write-taken-for-a-rollback.md)
@@ -49,6 +51,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cluster that lacked the error counter counted as having no errors](cluster-without-a-counter-reads-zero.md)
 - [A cold start hid requests that hung until the flip](cold-start-hid-hung-requests.md)
 - [A command on S3 could abort after its work](command-aborts-after-its-work.md)
+- [The pods of a ConfigMap never reached control](config-map-pods-never-reach-control.md)
 - [An export that came through two Collectors was counted twice](copies-through-two-collectors.md)
 - [Lost summaries, damage inside etcd, and other corners](corners-of-the-servers.md)
 - [A counter named X_count had the counter X added to it](count-selector-adds-a-counter.md)
@@ -144,6 +147,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Half an emoji got 400 for a whole record call](half-an-emoji-refuses-a-call.md)
 - [After a restore, `halt` exited with 0 while the fleet ran treatment](halt-after-a-restore.md)
 - [A confirmed halt was named again while its successor changed the same setting](halt-blamed-for-its-successor.md)
+- [A halt gave `--apply` only some settings, and the manual's script deleted the rest](halt-deletes-a-setting.md)
 - [`halt` forgets a server, or waits for a hung `--read`](halt-forgets-a-target.md)
 - [`halt` gave no time to an owner that changed late in its wait](halt-gave-a-late-owner-no-time.md)
 - [A halt that waited for a rebuild erased the run's seals](halt-in-a-rebuild-erases-seals.md)
@@ -320,6 +324,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A rebuild went back past published seals](rebuild-goes-back-past-seals.md)
 - [A rebuild took a history that had been given up](rebuild-takes-an-abandoned-history.md)
 - [A rebuild passed over a damaged copy, and undid a revocation](rebuild-undoes-a-revocation.md)
+- [The manual's recipe called LFU worse where it gains 5.7 points](recipe-calls-lfu-worse.md)
 - [Rows that are evaluated at one agent and recorded at another count as lacking the arm](record-at-another-agent-is-unasked.md)
 - [`recover` claimed a quorum that never came](recover-claims-a-quorum.md)
 - [`recover` gives up the only fresh disk because it is full](recover-gives-up-a-full-disk.md)
@@ -411,6 +416,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A slightly slower mean turned off the checks for deaths and hangs](slower-mean-excused-deaths.md)
 - [Many quiet nodes on one crowded uplink never delivered their backlog](small-batches-never-drain.md)
 - [The SDK missed broken responses, and dropped some numbers and labels](small-losses-in-the-sdk.md)
+- [A smaller cache evicted 73% of its keys without `may_evict`](smaller-cache-evicts-most-keys.md)
 - [Four ways in which a sound run was halted for good](sound-runs-halted-for-good.md)
 - [The stricter harm watch suspends two kinds of sound run](sound-runs-suspended-by-the-stricter-watch.md)
 - [Deltas in a split export were answered with 200 and dropped](split-deltas-dropped.md)

@@ -9,10 +9,12 @@ import msgspec
 from switchback.api.checks import CheckRequest, ClusterCheck, MetricReading
 from switchback.cli.client import Client
 from switchback.errors import NotFoundError
+from switchback.schedule import turnover
 from switchback.schedule.durations import format_duration
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.implied import with_implied
 from switchback.schedule.rules import suggestion
+from switchback.schedule.turnover import CacheTurnover
 from switchback.wording.format import count, listed, number
 
 _AT_ONCE = 16
@@ -69,6 +71,7 @@ def check_fleet(experiment: Experiment, client: Client, *, needs_caches: bool) -
     if live:
         _check_settings(experiment, live, found)
         _check_washout(experiment, live, found)
+        _check_turnover(experiment, live, found)
         _check_metrics(experiment, live, found)
         found.metrics += _implied(experiment, live)
     return found
@@ -129,6 +132,23 @@ def _check_washout(experiment: Experiment, checks: Checks, found: Findings) -> N
             f'washout. Write washout = "{washout}" and block = "{block}", or give its agent a shorter '
             "--converges-within."
         )
+
+
+def _check_turnover(experiment: Experiment, checks: Checks, found: Findings) -> None:
+    told = ((cluster, each) for cluster, check in checks.items() for each in check.caches)
+    every = (CacheTurnover(cluster, each.cache, each.turnover) for cluster, each in told if each.turnover)
+    if not (caches := list(turnover.changed_by(experiment, every))):
+        return
+    slowest = max(caches, key=lambda each: each.turnover.time_us or 0)
+    if slowest.turnover.time_us is None:
+        found.unchecked.append(
+            f"Whether the washout covers the turnover, since {turnover.describe(slowest)}. If it comes to, "
+            "the time after a flip is excluded until its keys have turned over."
+        )
+    elif objection := turnover.objection(experiment, caches):
+        found.problems.append(objection)
+    else:
+        found.settings.append(Finding("turnover", f"{turnover.describe(slowest)}, and no cache is slower."))
 
 
 def _check_metrics(experiment: Experiment, checks: Checks, found: Findings) -> None:

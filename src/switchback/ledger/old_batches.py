@@ -21,7 +21,7 @@ _FIRST_READ_IN: dict[type[Struct], dict[str, Format]] = {
     Group: {"long_requests": 4},
     CacheAnswer: {"converges_us": 7, "warning": 7},
     CacheReport: {"serving": 7},
-    CacheState: {"returned_as": 6, "overwritten": 7, "rollback_us": 7},
+    CacheState: {"returned_as": 6, "overwritten": 7, "rollback_us": 7, "turnover": 8},
     SourceReport: {"vanished": 7},
     SourceState: {"lacks": 6, "central": 7, "names": 8},
 }

@@ -22,6 +22,7 @@ from switchback.clock import SECOND_US
 from switchback.schedule.assignment import Design, held_rounds
 from switchback.schedule.plan import BlockPlan
 from switchback.schedule.thresholds import thresholds_of
+from switchback.schedule.turnover import settling_us
 from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.messages import ExperimentGrant, GrantedRun, Threshold
 from switchback.wire.rounding import EXACT_BITS, Rounding, Use
@@ -151,6 +152,7 @@ class Schedule:
                     names=(names := tuple(version.experiment.arms) if version.experiment.candidates else ()),
                     withdrawn=tuple(arm for arm, name in enumerate(names) if name in withdrawn),
                     may_evict=version.experiment.may_evict,
+                    waits_us=(version.experiment.washout_us, settling_us(version.experiment)),
                 )
             )
             for version, blocks in self.record.spans(first_block, end_block)

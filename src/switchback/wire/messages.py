@@ -194,6 +194,8 @@ class GrantedRun(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     """The arms that are suspended, while the others go on."""
     may_evict: bool = False
     """An agent may apply an arm that could evict what control keeps."""
+    waits_us: tuple[int, int] = (0, 0)
+    """The washout, and the time to settle. An agent holds a cache's turnover to them."""
 
     def cancelled(self, earlier: tuple[dict[str, Any], ...]) -> "GrantedRun":
         """With the settings of the version that was in force at a halt, which may have had other arms."""

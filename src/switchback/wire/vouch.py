@@ -35,7 +35,7 @@ class Cause(msgspec.Struct, frozen=True, array_like=True, gc=False):
     from_us: Instant
     to_us: Instant
     cause: Label
-    """`converging`, `other_write`, `overwritten` or `stuck`. Servers pass on any word."""
+    """`converging`, `other_write`, `overwritten`, `stuck` or `turnover`. Servers pass on any word."""
 
 
 class CacheQuestion(msgspec.Struct, frozen=True, array_like=True):
@@ -64,6 +64,15 @@ class CacheAnswer(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What an arm that is allowed would cost the cache."""
 
 
+class Turnover(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Of a cache's keys. See `schedule.turnover`."""
+
+    settings: Names
+    """Those that decide which keys it keeps."""
+    time_us: Count | None = None
+    """None unless it has lately evicted."""
+
+
 class CacheFinding(msgspec.Struct, frozen=True):
     """An answer, or the lack of one, as the API gives it."""
 
@@ -73,6 +82,7 @@ class CacheFinding(msgspec.Struct, frozen=True):
     tried_treatment: bool = False
     converges_us: int = 0
     warning: str = ""
+    turnover: Turnover | None = None
 
 
 class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -106,6 +116,7 @@ class CacheState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rollback_us: tuple[Instant, Instant] | None = None
     """An `undone_us` after the first of these, and up to the second, shows that `rolled_back` was no
     person's doing. The second is when that was seen."""
+    turnover: Turnover | None = None
 
 
 class Duty(msgspec.Struct, frozen=True, array_like=True, gc=False):

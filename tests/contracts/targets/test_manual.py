@@ -14,7 +14,7 @@ from tests.contracts.targets.objects import Autoscaler
 from tests.waiting import until
 
 pytestmark = pytest.mark.wall_clock
-QUICK = {"block": "6s", "washout": "3s", "settles_within": "3s", "duration": "108s"}
+QUICK = {"block": "6s", "washout": "3s", "duration": "108s"}
 
 
 @pytest.fixture
@@ -65,7 +65,7 @@ def test_the_kubernetes_recipe_ships_a_target_that_saves_replicas(shop, pages, r
     times = "--converges-within=3s", "--poll=200ms", "--scrape-every=250ms", "--timeout=20s"
     Agent(rig, *(ours.get(word, word) for word in words), *times)
 
-    text = re.search(r"```toml\n(.*?)```", page, re.DOTALL)[1]
+    text = 'settles_within = "3s"\n' + re.search(r"```toml\n(.*?)```", page, re.DOTALL)[1]
     for key, value in QUICK.items():
         text = re.sub(rf"^{key} = .*", f'{key} = "{value}"', text, flags=re.MULTILINE)
     (file := rig.folder / "cpu-target.toml").write_text(text)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from switchback.agent.state_dir import StateDir
 from switchback.agent.stream import AgentStream
-from switchback.agent.targets import dry_run, left_behind, third_values
+from switchback.agent.targets import dry_run, left_behind, settling, third_values
 from switchback.agent.targets.crashes import Crashes
 from switchback.agent.targets.cut_short import owing_for_cut_short
 from switchback.agent.targets.handovers import Handovers, LastWatchdog, Twin
@@ -103,6 +103,7 @@ class Driver:
         """Until that has spoken, this agent sends no state, which would hide the twin's."""
         self._has_met_others = False
         self._silence, self._crashes = Silence(), Crashes(stream.spool.origin.node)
+        self._settling, self._unsettled = settling.Settling(), frozenset[str]()
         self._read_took_us = 0
         self._answer: CacheAnswer | None = None
         self._said: Troubles = {}
@@ -363,6 +364,7 @@ class Driver:
                 self._state = self._state.inheriting(pending, ())
             self._follow_address(observed, began_us)
             self._silence.see(SERVES_NOTHING if member.twin else observed)
+            self._settling.see(observed, began_us)
         else:
             self._silence.miss(observed)
         if not time_bounds:
@@ -371,7 +373,11 @@ class Driver:
         if not isinstance(observed, Reading):
             observer.miss(earliest_us, latest_us, down=isinstance(observed, TargetDownError))
         elif not member.twin:
-            observer.see(Look(observed, earliest_us, latest_us, decisions), _cause(self._state, observed))
+            self._unsettled = frozenset(
+                self._settling.unsettled(self._stream.grant_state, decisions, earliest_us)
+            )
+            look = Look(observed, earliest_us, latest_us, decisions, self._unsettled)
+            observer.see(look, _cause(self._state, observed))
         elif member.twin.is_watching:
             observer.see(Look(SERVES_NOTHING, earliest_us, latest_us, {}))
         else:
@@ -411,6 +417,8 @@ class Driver:
             troubles["Another agent of its name is running, so its lookups are named as dropped."] = None
         if isinstance(observed, Reading) and self._may_hide_writes(observed):
             troubles[_HIDDEN_WRITES] = "converging"
+        if self._unsettled & observer.confirmed.keys():
+            troubles[settling.EXPLAINED] = "unconfirmed"
         if observer.had_other_writes:
             troubles[_OTHER_WRITES] = None
         if self._stream.halted_here:
@@ -457,6 +465,7 @@ class Driver:
                 instance=digest_of(None if observer.unreadable or not state.last else state.last.instance),
                 overwritten=_overwritten(state)[:MAX_DETAIL_CHARACTERS],
                 rollback_us=self._handovers.span_of(state.rolled_back),
+                turnover=self._settling.turnover,
             )
             if _gist(new) != _gist(last) or stored != self._stream.pending:
                 self._stream.cut_wanted.set()

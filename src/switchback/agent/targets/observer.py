@@ -47,6 +47,8 @@ class Look(NamedTuple):
     latest_us: int
     decisions: Mapping[str, Decision]
     """As of just after the reading."""
+    unsettled: frozenset[str] = frozenset()
+    """The experiments whose arm it has, while its keys are still those of the arm before."""
 
 
 class Observations(NamedTuple):
@@ -215,6 +217,7 @@ class Observer:
             self._note_idle(last, look)
             if not cause and was_rewritten:
                 cause, self.had_other_writes = "other_write", True
+            cause = cause or "turnover" * bool(last.unsettled or look.unsettled)
             self._explain(look.latest_us + IN_FLIGHT_US, cause)
         self.confirmed = {}
         for name, decision in look.decisions.items():
@@ -304,9 +307,11 @@ class Observer:
         unbroken, vouches = {}, self._held.vouches if self._held else self._vouches
         for name, span in self.confirmed.items():
             if after.holds(asked(self._settings, last.decisions[name])):
-                unbroken[name] = Vouch(name, span.version, span.arm, span.from_us, look.earliest_us)
-                if span.from_us < look.earliest_us and len(vouches) < MAX_GROUPS:
-                    vouches[name, span.from_us] = unbroken[name]
+                is_settled = name not in last.unsettled | look.unsettled
+                from_us = span.from_us if is_settled else max(span.from_us, look.earliest_us)
+                unbroken[name] = Vouch(name, span.version, span.arm, from_us, look.earliest_us)
+                if from_us < look.earliest_us and len(vouches) < MAX_GROUPS:
+                    vouches[name, from_us] = unbroken[name]
         return unbroken
 
     def _count(self, last: Look, look: Look, unbroken: Mapping[str, Vouch]) -> None:

@@ -16,6 +16,8 @@ from switchback.errors import SwitchbackError
 from switchback.node.stamper import Settings
 
 ALLOW_EVICTION = "A halt would not bring those keys back. If you can spare them, write may_evict = true."
+FULL = 0.95
+"""Of what a cache can hold."""
 
 
 class TargetError(SwitchbackError):
@@ -49,6 +51,23 @@ class Usage(NamedTuple):
     """Differs once the counts have started again from zero."""
 
 
+class Contents(NamedTuple):
+    """A cache's keys, by its own count."""
+
+    shaped_by: tuple[str, ...]
+    """The settings that decide which keys it keeps."""
+    held: int
+    """Those that it may evict."""
+    expiring: int = 0
+    left_us: int = 0
+    """The mean time to live of those."""
+    evicted: int = 0
+    expired: int = 0
+    """These two count from when `Usage` does."""
+    is_full: bool = False
+    """It has little room left under its limit."""
+
+
 class Reading(NamedTuple):
     """An adapter gives `values`, and whichever of the rest its target can tell."""
 
@@ -64,6 +83,7 @@ class Reading(NamedTuple):
     saves: int | None = None
     """How often this instance has saved its settings for its next start. None if it needs no saving."""
     usage: Usage | None = None
+    contents: Contents | None = None
     standby: bool = False
     """It is serving only while `usage` grows."""
     local: bool = False

@@ -46,6 +46,7 @@ _CAUSES = {
     "overwritten": "a deploy tool put {} back on control",
     "converging": "{} was still converging after the washout",
     "stuck": "a change of {} was stuck",
+    "turnover": "the keys of {} had not turned over often enough by the end of the washout",
 }
 _COUNT_UNITS = 1024
 """Scaled counts are rounded to whole 1,024ths, so that their sums are exact in any order."""

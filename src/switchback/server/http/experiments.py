@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from switchback.errors import InputError, UnavailableError
-from switchback.schedule import changes, rules
+from switchback.schedule import changes, rules, turnover
 from switchback.schedule.assignment import Coin
 from switchback.schedule.changes import Change, SetAsideChange
 from switchback.schedule.experiment import DEFAULT_COIN, Experiment
@@ -97,8 +97,14 @@ def routes(
         check_share(caller(request).scope, catalog.records, experiment, now_us())
         return experiment
 
-    async def forecast(experiment: Experiment, force: bool) -> DiskForecast | None:
-        return await forecaster.admit(experiment, force) if forecaster else None
+    async def admit(experiment: Experiment, force: bool) -> DiskForecast | None:
+        """Refuse what the caches' turnover or the disks do not allow, if the owners report in time."""
+        if not forecaster or (reports := await forecaster.reports_before(experiment)) is None:
+            return None
+        stored, caches = catalog.records.get(experiment.name), (c for each in reports for c in each.turnovers)
+        if objection := turnover.objection(experiment, caches, stored.experiment if stored else None):
+            raise InputError(objection)
+        return forecaster.admit(experiment, reports, force)
 
     @open_to_halt_role
     @open_to_teams
@@ -142,7 +148,7 @@ def routes(
         experiment = submitted(request, body)
         found = None
         if experiment.name not in catalog.records:
-            found = await forecast(experiment, body.force)
+            found = await admit(experiment, body.force)
             if body.experiment.start_us is None:
                 experiment = submitted(request, body)  # The forecast took some time.
             elif catch_up:
@@ -154,7 +160,7 @@ def routes(
         """Change the blocks that no grant covers yet."""
         _check_name(request, body)
         experiment = submitted(request, body)
-        found = await forecast(experiment, body.force) if experiment.name in catalog.records else None
+        found = await admit(experiment, body.force) if experiment.name in catalog.records else None
         change = await catalog.edit(experiment, caller(request).id, body.request, body.webhook)
         return msgspec.structs.replace(change, disk=found)
 

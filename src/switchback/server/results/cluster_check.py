@@ -13,6 +13,7 @@ from switchback.api.checks import ClusterCheck, MetricReading
 from switchback.clock import SECOND_US
 from switchback.ledger.state import State
 from switchback.schedule.experiment import MINUTE_US
+from switchback.schedule.turnover import CacheTurnover
 from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.wire.labels import MARK
 from switchback.wire.node_report import Preview
@@ -63,6 +64,18 @@ def one_check(of_shards: Sequence[ClusterCheck]) -> ClusterCheck:
     )
 
 
+def turnovers_of(state: State) -> list[CacheTurnover]:
+    """Of the caches that evict, as their agents last said."""
+    return [
+        CacheTurnover(state.cluster, name, turnover)
+        for name, cache in state.targets.known.items()
+        if cache.retired_us is None
+        and cache.state
+        and (turnover := cache.state.turnover)
+        and turnover.time_us
+    ]
+
+
 def _findings(shard: OwnedShard, question: CacheQuestion) -> list[CacheFinding]:
     found, agents = [], {each.hello.node for each in shard.senders.agents()}
     for name, cache in sorted(shard.state.targets.known.items()):
@@ -76,6 +89,7 @@ def _findings(shard: OwnedShard, question: CacheQuestion) -> list[CacheFinding]:
                     answer.tried_treatment,
                     answer.converges_us,
                     answer.warning,
+                    cache.state.turnover if cache.state else None,
                 )
             )
         elif cache.retired_us is None:

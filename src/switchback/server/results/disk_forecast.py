@@ -35,14 +35,18 @@ class Forecaster:
         )
         return found if found.measurements_per_s else None
 
-    async def admit(self, experiment: Experiment, force: bool) -> DiskForecast | None:
-        """Refuse it if the disks would fill, and it would add to that. None if there was no time to ask."""
+    async def reports_before(self, experiment: Experiment) -> Sequence[SelfReport] | None:
+        """None if there was no time. A server that does not answer must not make it miss its start."""
         now_us, stored = self._catalog.known_now().high_us, self._catalog.records.get(experiment.name)
-        try:  # A server that does not answer must not make it miss its start.
+        try:
             async with asyncio.timeout(None if stored else (experiment.start_us - now_us) / SECOND_US / 4):
-                reports = await self._recent_reports(now_us)
+                return await self._recent_reports(now_us)
         except TimeoutError:
             return None
+
+    def admit(self, experiment: Experiment, reports: Sequence[SelfReport], force: bool) -> DiskForecast:
+        """Refuse it if the disks would fill, and it would add to that."""
+        now_us, stored = self._catalog.known_now().high_us, self._catalog.records.get(experiment.name)
         traffic, disks = _traffic(reports), self._disks(reports)
         others = [record for record in self._catalog.records.values() if record.name != experiment.name]
         record = stored.extended(experiment, now_us) if stored else ExperimentRecord.begin(experiment)

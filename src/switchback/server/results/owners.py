@@ -29,6 +29,7 @@ from switchback.http_client.pooled import HttpClient
 from switchback.ledger.shards import END, cluster_of, shard_name
 from switchback.ledger.targets import CacheTrouble
 from switchback.schedule.forecast import Traffic
+from switchback.schedule.turnover import CacheTurnover
 from switchback.segments.replicated.disks import DiskHealth
 from switchback.segments.replicated.https import ROOT
 from switchback.segments.replicated.local import reserve_bytes
@@ -49,7 +50,7 @@ from switchback.server.results.by_cluster import (
     one_marked,
     one_view,
 )
-from switchback.server.results.cluster_check import check_shard, one_check
+from switchback.server.results.cluster_check import check_shard, one_check, turnovers_of
 from switchback.server.results.outliving import outliving
 from switchback.wire.vouch import CacheQuestion
 
@@ -82,6 +83,7 @@ class SelfReport(msgspec.Struct, frozen=True):
     watch_healths: list[WatchHealth] = msgspec.field(default=[], name="sights")
     halt_statuses: list[HaltStatus] = msgspec.field(default=[], name="reaches")
     denials: list[Denial] = []
+    turnovers: list[CacheTurnover] = []
 
 
 def served_clusters(reports: Sequence[SelfReport]) -> set[str]:
@@ -119,7 +121,7 @@ class LocalShards:
         shards, waiting, streams, load = [], list[WaitingBlock](), 0, 0.0
         traffic, watch_healths, halt_statuses = list[Traffic](), list[WatchHealth](), list[HaltStatus]()
         rosters, caches, next_shards = list[RosterSummary](), list[CacheTrouble](), list[str]()
-        stretch, now = 0, self._core.time.now()
+        turnovers, stretch, now = list[CacheTurnover](), 0, self._core.time.now()
         catalog = self._core.catalog
         halts = [each for each in catalog.records.values() if now and is_leased(each, now.low_us)]
         pauses = [
@@ -136,6 +138,7 @@ class LocalShards:
                 waiting += _first_waiting(view)
                 rosters += [_roster_summary(view)] if view.streams else []
                 caches += shard.cache_troubles()
+                turnovers += turnovers_of(shard.state)
                 watch_healths += watch_healths_of(shard)
                 halt_statuses.append(halt_status_of(shard, halts, pauses, explained))
                 traffic.append(
@@ -180,6 +183,7 @@ class LocalShards:
             watch_healths=watch_healths,
             halt_statuses=halt_statuses,
             denials=denials,
+            turnovers=turnovers,
         )
 
     def _shard(self, name: str) -> OwnedShard:
@@ -277,6 +281,7 @@ class Owners:
             watch_healths=[watch_health for part in parts for watch_health in part.watch_healths],
             halt_statuses=[halt_status for part in parts for halt_status in part.halt_statuses],
             denials=[denial for part in parts for denial in part.denials],
+            turnovers=[each for part in parts for each in part.turnovers],
         )
 
     async def reports(self, quick: bool = False, explained: str = "") -> list[SelfReport]:

@@ -176,7 +176,8 @@ class Valkey:
         saves, path = rewrites["calls"] - rewrites["failed_calls"], str(info["config_file"])
         self._file = _ConfigFile(path, changed_ns if path == self._file.path else _changed_ns(path), saves)
         resets = self._count_resets(info)
-        memory = eviction.Memory.of(info, Keys.of(info))
+        memory = eviction.Memory.of(info, keys := Keys.of(info))
+        shaped_by = tuple(name for name, each in self._parameters.items() if each.lower() in _EVICTION)
         return Reading(
             values={name: found[parameter] for name, parameter in self._parameters.items()},
             instance=info["run_id"],
@@ -185,6 +186,7 @@ class Valkey:
             saves=saves if path else None,
             is_atomic=True,
             usage=Usage(info["keyspace_hits"], info["keyspace_misses"], resets),
+            contents=keys.as_contents(info, shaped_by),
             standby=info["role"] != "master",
             local=self._is_direct(info),
             stops_alone=bool(info.get("cluster_enabled")) and found.get(_READS_WHEN_DOWN) == "no",
