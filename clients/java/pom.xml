@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>switchback</groupId>
   <artifactId>switchback</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <name>Switchback</name>
   <description>Takes a Java service into Switchback's experiments, through the relay on its machine.</description>
 

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>switchback</groupId>
   <artifactId>switchback-servlet</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <name>Switchback for servlets</name>
   <description>Measures each request to a servlet container for Switchback.</description>
 
