@@ -475,6 +475,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`wait` called an install whole beside a damaged etcd member](wait-overlooks-a-damaged-etcd-member.md)
 - [On S3, `wait` called an install whole whose disks were full](wait-overlooks-full-disks-beside-a-bucket.md)
 - [`wait` overlooked packs that had been put back](wait-overlooks-packs-put-back.md)
+- [`wait` passed while the last copies were on servers that were meant to go](wait-passes-after-a-refused-removal.md)
 - [`wait` timed out on servers that were starved of CPU](wait-starves-on-busy-servers.md)
 - [What a ratio's upper series counted in the washout was included in the kept window](washout-leaks-into-ratio.md)
 - [A takeover, a drained region and a negative level in the harm watch](watch-and-moved-traffic.md)

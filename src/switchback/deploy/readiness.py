@@ -10,6 +10,7 @@ from switchback.deploy.faults import faults, read_metadata, unlike_members
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.remote import ELECTION_S, launcher_state, running_peers
+from switchback.deploy.removal import check_unfinished
 from switchback.errors import UnavailableError
 from switchback.ledger.shards import cluster_of
 from switchback.log.chain import HEADS, decode_head
@@ -71,6 +72,7 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress, quick: bo
             raise UnavailableError(f"The install is not whole yet. {said}")
         time.sleep(SURVEY_S)
     await_servers(max(deadline_s, time.monotonic() + _LEAST_SURVEY_S), compare=not quick)
+    check_unfinished(install)
     states = {server.name: launcher_state(tls, server) for server in servers}
     outdated = [name for name in states if states[name].fingerprint != install.bundle(name).fingerprint()]
     parts = [Part(name, state.zone, True, state.has_etcd, state.has_etcd) for name, state in states.items()]

@@ -16,6 +16,7 @@ from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.remote import ELECTION_S, launcher_state, not_working, require_ready
 from switchback.deploy.state import State
+from switchback.durable import write_secret
 from switchback.errors import InputError, UnavailableError
 from switchback.http_client.pooled import HttpClient
 from switchback.metadata.etcd import EtcdMeta
@@ -25,6 +26,8 @@ from switchback.server.placement.heartbeat import SERVERS
 from switchback.wording.format import listed, size
 
 _FORGET_S = 60.0
+_UNFINISHED = "unfinished-removal"
+"""A note in the install's folder, of the servers that `remove` has been given since it last finished."""
 
 
 def remove(install: Install, names: Sequence[str], progress: Progress, accept_loss: bool = False) -> Manifest:
@@ -41,6 +44,9 @@ def remove(install: Install, names: Sequence[str], progress: Progress, accept_lo
             raise InputError(
                 f"Without {listed(names)} there would be fewer than three servers. Add one first."
             )
+        if leaving:
+            meant = sorted({*_unfinished(install), *(server.name for server in leaving)})
+            write_secret(install.folder / _UNFINISHED, "\n".join(meant).encode())
         bundle = install.bundle(staying[0].name)
         running = [server.name for server in leaving if _state(bundle, server)]
         if running and not manifest.local:
@@ -54,7 +60,26 @@ def remove(install: Install, names: Sequence[str], progress: Progress, accept_lo
             _follow(install, manifest)
         for name in running:
             _follow(install, manifest := _take_out(install, manifest, [name], True, accept_loss, progress))
+        if leaving:
+            (install.folder / _UNFINISHED).unlink()
         return manifest
+
+
+def check_unfinished(install: Install) -> None:
+    """For `wait`, after which disks get emptied. No copy counts on a server that was meant to go."""
+    note, servers = install.folder / _UNFINISHED, install.manifest().servers
+    names = _unfinished(install)
+    leaving = [server.name for server in servers if server.name in names]
+    staying = [server for server in servers if server.name not in names]
+    if leaving and staying and (lacking := _lacking_bytes(install.bundle(staying[0].name), staying)):
+        raise UnavailableError(
+            f"The removal of {listed(leaving)} has not finished, and no other server has {size(lacking)} "
+            f"that the logs name. Wipe no disk. Remove one at a time, or to keep them, delete {note}."
+        )
+
+
+def _unfinished(install: Install) -> list[str]:
+    return note.read_text().split() if (note := install.folder / _UNFINISHED).exists() else []
 
 
 def await_repair(install: Install, progress: Progress) -> int:
