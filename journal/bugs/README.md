@@ -24,6 +24,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A backlog of short blocks got the owner killed for ever](backlog-kills-the-owner.md)
 - [Behind a backlog on slow links between servers, nothing was acknowledged for 50 s](backlog-stalls-answers.md)
 - [A backup did not name a damaged experiment](backup-calls-a-damaged-experiment-whole.md)
+- [The backup unit failed once its folder had many packs](backup-unit-has-no-temporary-folder.md)
 - [A bad bit in the only server's metadata had published blocks sealed again, empty](bad-bit-in-metadata-seals-again.md)
 - [One bad file could stop the only server's writes](bad-file-stops-writes.md)
 - [One pack that could not be written stopped the repair of all others](bad-pack-starves-repair.md)
@@ -137,6 +138,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A gauge that is exported only when set dropped out of the sum, and NaN read as 0](gauge-set-on-change.md)
 - [A gauge made an unmeasured cluster pass for measured](gauge-vouches-for-a-cluster.md)
 - [analyze read a German sheet a thousand times too large](german-sheet-misread.md)
+- [`give-up` crashed on a cluster with 120 experiments](give-up-crashes-on-a-full-cluster.md)
 - [A good backup was replaced by a bad one](good-backup-replaced.md)
 - [A Granian worker that never stopped](granian-lost-sigterm.md)
 - [Accepted experiments made grants that every node rejected](grants-that-no-node-accepts.md)
@@ -322,6 +324,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A ratio of series ignored its `unit`](ratio-ignores-its-unit.md)
 - [A server that rebooted beside a paused keeper set the whole fleet's time back](reboot-beside-a-paused-keeper.md)
 - [A rebuild went back past published seals](rebuild-goes-back-past-seals.md)
+- [`rebuild` did not say which server was missing](rebuild-hides-the-missing-server.md)
 - [A rebuild took a history that had been given up](rebuild-takes-an-abandoned-history.md)
 - [A rebuild passed over a damaged copy, and undid a revocation](rebuild-undoes-a-revocation.md)
 - [The manual's recipe called LFU worse where it gains 5.7 points](recipe-calls-lfu-worse.md)
@@ -361,6 +364,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A restore after a jump back by 0.4.0 ends a finished experiment](restore-ends-a-finished-experiment.md)
 - [A restore forgot which servers were removed](restore-forgets-removals.md)
 - [A restore forgave every `on_flip` node](restore-forgives-drivers.md)
+- [After a restore, `wait` and `give-up` denied a loss that `audit` failed on](restore-hides-a-lost-end.md)
 - [On S3, a restore's retention deleted the history before it](restore-in-a-bucket-deletes-the-history-before.md)
 - [A restore's memory grew with every commit](restore-memory-grows-with-commits.md)
 - [A restore promised control too soon, if the lease was lengthened after the backup](restore-misdates-a-lengthened-lease.md)
@@ -378,6 +382,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A reused seed address made the agent drive another deployment](reused-seed-address.md)
 - [A record call that was written anew counted again at another agent](rewritten-call-counts-twice.md)
 - [A ring of blocked calls stops all acknowledgements](ring-of-blocked-calls.md)
+- [After `give-up` and a rollback, nodes refused every grant](rollback-after-give-up-stops-grants.md)
 - [In a rolling upgrade, some clusters stopped sealing](rolling-upgrade-stops-clusters.md)
 - [After a credential's rotation, mixed requests were included](rotation-breaks-baggage.md)
 - [After a token was rotated, agents refused each other's stamps](rotation-splits-agents-stamps.md)
@@ -391,6 +396,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Harm that only seals show needs 16 blocks for a halt](seals-need-sixteen-blocks.md)
 - [After fleet time went back a second time, sealed blocks could not be audited or exported](second-jump-back-hides-blocks.md)
 - [A second rebuild dropped everything since the first](second-rebuild-drops-the-first.md)
+- [A second restore forgot that nodes may run treatment](second-restore-forgets-treatment.md)
 - [A series named in seconds was read as milliseconds](seconds-in-a-name-read-as-ms.md)
 - [An agent's token crossed networks in clear, a shared authority opened etcd, and backups held webhooks](secrets-were-exposed.md)
 - [Under Hypercorn, a stream that raised was recorded as a success](server-s-close-hid-an-error.md)

@@ -61,9 +61,10 @@ async def new_epoch(
         )
         past_chapter = await salvage.load_past_lost_chapter(store, shard, head, put_for(shard))
         logs[shard] = past_chapter or await salvage.load(store, shard, head, heads)
+        log, ledger = logs[shard]
         if shard in later_reports:
-            log, ledger = logs[shard]
             await salvage.catch_up(store, ledger, head.reports)
+        if shard in later_reports or (head.tail and not log.head.tail):
             # A segment that no server has stands for those steps, so `wait` and `give-up` see the loss.
             _, (absent,) = encode(new_name("raw", SystemRandom(), PackGroup(period)), 0, [shard.encode()])
             log.committed(replace(log.head, tail=absent), 0, now_us)

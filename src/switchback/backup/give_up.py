@@ -7,7 +7,7 @@
 
 Those blocks held acknowledged rows that are gone, and dedupe marks that say which. So they never seal, and
 a batch that comes again can only be late. One transaction changes a cluster's heads, its experiments and the
-retention together, and fences its owners.
+retention together, and fences its owners. If the experiments are too many for that, some go first.
 """
 
 import asyncio
@@ -26,7 +26,7 @@ from switchback.backup import owed, salvage
 from switchback.backup.all_packs import AllPacks, packs_of
 from switchback.backup.folder import frame_of
 from switchback.backup.lost_chapters import LostChapters
-from switchback.backup.open_install import Servers, check_releases
+from switchback.backup.open_install import Servers, check_releases, transactions
 from switchback.backup.relinking import Committed, Relinker
 from switchback.backup.snapshots import expiry_of, heads_of, histories_of, policy_of
 from switchback.backup.target import Target
@@ -70,6 +70,8 @@ from switchback.server.catalog.restore_state import (
 from switchback.wording.format import count
 
 _PACK = attrgetter("pack")
+_RECORDS_AT_ONCE = 32
+"""It leaves room for the heads of a split cluster."""
 _MOST_TRIES = 50
 _TRIES_UNFENCED = 2
 """After those, it stops the cluster's owners for a moment, since they keep moving its heads."""
@@ -181,28 +183,50 @@ class _Cluster:
         self._relinkers: dict[str, Relinker] = {}
 
     async def give_up(self) -> list[LostBlocks]:
-        keys = [HEADS + self._name, f"{HEADS}{self._name}/"]
+        keys, first_gaps = [HEADS + self._name, f"{HEADS}{self._name}/"], None
         for tried in range(_MOST_TRIES):
             if tried >= _TRIES_UNFENCED:
                 await self._fence(keys)
             read, snapshot = await _read(self._target, self._packs, keys)
-            put, blocks = await self._changes(snapshot)
-            expect = {key: read.revision_of(key) for key in (CATALOG, *put)}
+            put = await self._changes(snapshot)
+            if first_gaps is None:
+                first_gaps = self._gaps_in(snapshot.entries)
             # Nodes may be ahead of the mended logs, which must not pass for a rollback.
             revision = ranked(read.revision, restoration_in(read), known := rollback_in(read))
             put |= rollback_puts(known.counting_on(revision, snapshot.at_us))
-            if (outcome := await self._target.transact(expect=expect, put=put)).succeeded:
+            if outcome := await self._commit(read, put):
                 entries = {key: (outcome.revision, value) for key, value in put.items()}
                 copy = copy_of(restoration_in(read), known, snapshot.at_us, entries)
                 await store_copy(self._target.put, copy)
-                return blocks
+                return [
+                    LostBlocks(name, self._name, first, end - 1)
+                    for name, gaps in self._gaps_in(snapshot.entries | put).items()
+                    for first, end in spans.minus(gaps, first_gaps.get(name, ()))
+                ]
         raise UnavailableError(f"The log of {self._name} keeps changing. Run this again.")
+
+    def _gaps_in(self, entries: dict[str, bytes]) -> dict[str, spans.Spans]:
+        snapshot = Snapshot(install="", restored_us=0, revision=0, at_us=0, entries=entries)
+        return {record.name: record.gaps_in(self._name) for record in histories_of(snapshot)}
+
+    async def _commit(self, read: Outcome, put: Mapping[str, bytes]) -> Outcome | None:
+        """None if the catalog or one of those keys has changed since the read. The heads go last."""
+        records = {key: value for key, value in put.items() if key.startswith(EXPERIMENTS)}
+        *earlier, last = transactions(records, _RECORDS_AT_ONCE)
+        revision = read.revision_of(CATALOG)
+        for some in *earlier, last | {key: put[key] for key in put if key not in records}:
+            expect = {key: read.revision_of(key) for key in some} | {CATALOG: revision}
+            outcome = await self._target.transact(expect=expect, put=some | {CATALOG: put[CATALOG]})
+            if not outcome.succeeded:
+                return None
+            revision = outcome.revision
+        return outcome
 
     async def _fence(self, keys: list[str]) -> None:
         for key, entry in (await self._target.transact(read=keys)).entries.items():
             await self._target.transact(expect={key: entry.revision}, put={key: entry.value})
 
-    async def _changes(self, snapshot: Snapshot) -> tuple[dict[str, bytes], list[LostBlocks]]:
+    async def _changes(self, snapshot: Snapshot) -> dict[str, bytes]:
         name, policy, old_heads, before = (
             self._name,
             policy_of(snapshot),
@@ -229,17 +253,15 @@ class _Cluster:
             checkpoint = replace(checkpoint, state=ref, state_in_parts=needs_parts(state))
             heads[shard] = replace(heads[shard], checkpoint=checkpoint, ready={}, parts=None)
         put = {HEADS + s: msgspec.msgpack.encode(head) for s, head in heads.items() if head != old_heads[s]}
-        blocks = []
         for was, record in zip(before, after, strict=True):
-            for first, end in spans.minus(record.gaps_in(name), was.gaps_in(name)):
+            if record.gaps_in(name) != was.gaps_in(name):
                 put[EXPERIMENTS + record.name] = record.stored()
-                blocks.append(LostBlocks(record.name, name, first, end - 1))
         given_up = {pack: where for pack, where in policy.given_up.items() if not policy.expiry.covers(pack)}
         for pack, refs in itertools.groupby(sorted(self._packs.lost, key=_PACK), _PACK):
             given_up[pack] = spans.union(given_up.get(pack, ()), self._packs.holes_around(pack, refs))
         put[RETENTION] = msgspec.msgpack.encode(replace(policy, given_up=given_up))
         act = audit_trail.Act(now_us, self._by, "give_up", name, count(len(self._packs.lost), "lost segment"))
-        return put | audit_trail.puts("install", [act]), blocks
+        return put | audit_trail.puts("install", [act])
 
     def _with_gaps(
         self, record: ExperimentRecord, first_shard: Ledger | None, is_stuck: bool, now_us: int

@@ -105,7 +105,7 @@ async def begin(target: Servers, source: str, snapshot: Snapshot, folder_us: int
 
 async def keep_removed(target: Servers, install: Install) -> None:
     """Their machines may still have bundles of this install."""
-    for some in _transactions({REMOVED + name: b"" for name in install.manifest().removed}):
+    for some in transactions({REMOVED + name: b"" for name in install.manifest().removed}):
         await target.transact(put=some)
 
 
@@ -145,7 +145,7 @@ async def finish(
         put[HOMES] = own.value
     put |= {SPLITS + shard: b"" for shard in heads_of(snapshot) if start_of(shard) != FIRST}
     _check_no_node_got_in(await target.transact(read=[HEADS, SPLITS]))
-    for some in _transactions(put):
+    for some in transactions(put):
         await target.transact(expect=guard, put=some)
     policy = policy_of(snapshot)  # The install's own knows none of these packs.
     last = audit_trail.puts("install", [audit_trail.Act(state.at_us, by, "restore", state.backup, detail)])
@@ -161,11 +161,11 @@ async def finish(
         raise InputError("The install was emptied meanwhile. Run this again.")
 
 
-def _transactions(put: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:
+def transactions(put: Mapping[str, bytes], most_keys: int = MAX_OPERATIONS) -> Iterator[dict[str, bytes]]:
     some: dict[str, bytes] = {}
     for key, value in put.items():
         size_bytes = len(value) + sum(map(len, some.values()))
-        if some and (len(some) == MAX_OPERATIONS or size_bytes > MAX_TRANSACTION_BYTES // 2):
+        if some and (len(some) == most_keys or size_bytes > MAX_TRANSACTION_BYTES // 2):
             yield some
             some = {}
         some[key] = value

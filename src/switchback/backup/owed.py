@@ -22,7 +22,8 @@ def presume(state: State, records: Iterable[ExperimentRecord], backup_us: int, n
     lost = [
         record.version_at(record.experiment.block_at(now_us)).experiment
         for record in sorted(records, key=lambda each: each.experiment.start_us)
-        if record.halted_us is None and record.experiment.start_us < now_us and backup_us < record.end_us
+        if not record.is_halted_for_good
+        if record.experiment.start_us < now_us and backup_us < record.experiment.end_us
     ]
     latest = {name: each for each in lost if state.cluster in each.weights for name in each.control}
     for name, cache in state.targets.known.items():

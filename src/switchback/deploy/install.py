@@ -216,7 +216,7 @@ class Install:
             if start and (unstarted := [server.name for server in waiting if server.name not in started]):
                 started |= self.start(*unstarted)
             reasons = {server: reason for server in waiting if (reason := not_ready(tls, server))}
-            for server, reason in reasons.items():
+            for server in reasons:
                 if start and server.name not in started and _has_old_keys(self.bundle(server.name)):
                     self.stop(server.name)
                     continue
@@ -228,7 +228,9 @@ class Install:
                     if state.server_failures >= 3:
                         raise self._failure(server, "its server process keeps failing")
                 if time.monotonic() > deadline_s:
-                    raise self._failure(server, reason)
+                    # The others may only be missing one that does not run.
+                    first = next((each for each in reasons if not _state(self.bundle(each.name))), server)
+                    raise self._failure(first, reasons[first])
             if waiting := list(reasons):
                 time.sleep(0.1)
 
@@ -318,7 +320,8 @@ class Install:
         return manifest.with_bucket(s3).with_servers(dealt(servers, zones))
 
     def _failure(self, server: Server, reason: str) -> UnavailableError:
-        file = self.bundle(server.name).log_file
+        if not (file := self.bundle(server.name).log_file).exists():  # Only `up` makes one.
+            return UnavailableError(f"{server.name} is not ready: {reason}.")
         lines = file.read_text(errors="replace").splitlines()[-8:]
         tail = "\n".join(message_of(line)[:300] for line in lines)
         return UnavailableError(f"{server.name} is not ready: {reason}. {file} ends:\n{tail}")

@@ -312,6 +312,9 @@ def end_by_restore(
     Nodes may still hold its grants, which reach beyond the backup's horizon. So the blocks and the settings
     stay taken for one lease more, as after any halt.
     """
+    if record.loss and record.loss.can_resume:  # The lost history may have resumed it.
+        running = msgspec.structs.replace(record, halted_us=None, loss=None)
+        return end_by_restore(running, {**first_unsealed, **record.loss.first_blocks}, now_us)
     if record.loss or not _first_unsealed_blocks(record, first_unsealed):
         return record  # It is over, even if an earlier release has set the time back since.
     ended = record

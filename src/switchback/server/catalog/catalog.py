@@ -81,6 +81,8 @@ CONFLICTS_OF_A_STOP = 2
 """After so many, a halt, a pause or a suspension is written whatever has become of other experiments."""
 MAX_TIMEOUTS = 2
 ROLLED_BACK = "the servers came back from older disks"
+_MOST_GRANTED = 2**60
+"""No node is believed beyond this, so that revisions keep room to grow."""
 _LIVE = "waiting", "running"
 
 log = logging.getLogger(__name__)
@@ -409,8 +411,11 @@ class Catalog:
             )
         return await self._write(decide)
 
-    async def note_rollback(self, known: Rollback, witness: str, answered_us: int) -> None:
-        """Halt every experiment, and then write the key `rollback`, unless it has changed from `known`."""
+    async def note_rollback(self, known: Rollback, witness: str, answered_us: int, granted: int = 0) -> None:
+        """Halt every experiment, and then write the key `rollback`, unless it has changed from `known`.
+
+        `granted` is the revision of the witness's last grant.
+        """
         await self.read()
         while self.rollback.revisions_before == known.revisions_before:
             now_us = self.known_now().high_us
@@ -424,7 +429,7 @@ class Catalog:
             earliest_us = min(filter(None, (answered_us, self.rollback.answered_us)), default=0)
             rollback = Rollback(at_us=now_us, experiments=frozenset(self.records), answered_us=earliest_us)
             act = audit_trail.Act(now_us, "switchback", "rollback", "", f"{ROLLED_BACK}, as {witness} showed")
-            put = rollback_puts(rollback.counting_on(self.revision, now_us))
+            put = rollback_puts(rollback.counting_on(max(self.revision, min(granted, _MOST_GRANTED)), now_us))
             await self._write_whole(put | audit_trail.puts("install", [act]))
 
     async def lose_to_rollback(self, name: str, first_blocks: Mapping[str, int], until_us: int) -> None:

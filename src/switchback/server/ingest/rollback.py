@@ -105,14 +105,14 @@ class RollbackCheck:
 
     def _note(self, hello: Hello) -> None:
         known, witness = self._catalog.rollback, f"{hello.node} of {hello.cluster}"
-        answered_us = self._signed_us(hello)
+        answered_us, granted = self._signed_us(hello), hello.answered.revision if hello.answered else 0
 
         async def work(stores: Stores) -> bool:
             head = (await stores.meta.transact(read=[self._log.key])).entries.get(self._log.key)
             if head and decode_head(head.value).epoch > self._log.head.epoch:
                 raise UnavailableError("another owner has claimed its log")
             log.error("%s, as %s shows, so every experiment ends", ROLLED_BACK, witness)
-            await self._catalog.note_rollback(known, witness, answered_us)
+            await self._catalog.note_rollback(known, witness, answered_us, granted)
             return True
 
         self._witnesses.add(hello.stream)

@@ -1,0 +1,227 @@
+"""Repairs that follow each other, or meet a limit. Time is virtual."""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from switchback.api.credentials import token_hash
+from switchback.backup.give_up import give_up_in
+from switchback.clock import SECOND_US
+from switchback.deploy import install as installs
+from switchback.deploy.bundle import Server
+from switchback.deploy.manifest import Manifest
+from switchback.deploy.zones import seated
+from switchback.errors import UnavailableError
+from switchback.log.chain import HEADS, decode_head
+from switchback.log.retention import RETENTION, policy_in
+from switchback.metadata.store import Outcome
+from switchback.schedule import changes
+from switchback.schedule.versions import ExperimentRecord
+from switchback.segments.layout import region_of
+from switchback.server.catalog import copies
+from switchback.server.catalog.catalog import CREDENTIALS
+from switchback.server.catalog.credentials import Credential
+from switchback.server.catalog.restore_state import ROLLBACK, Rollback
+from switchback.server.placement.homes import HOMES
+from switchback.wire.limits import MAX_EXPERIMENTS
+from tests.backup.test_homes import AT_HOME, ZONES
+from tests.backup.test_new_history import on_server, rebuild, running, spoil, stop, works
+from tests.backup.test_rollback import put_back, restart, servers_die, snapshot
+from tests.schedule.world import T0, S, experiment
+from tests.simulation.test_give_up import read_seals
+from verification.simulation.clocks import true_us
+from verification.simulation.loop import simulated
+from verification.simulation.rebuilds import Operator, equip, packs_of, start_empty
+from verification.simulation.world import World
+
+
+def tail_of(world, cluster):
+    return decode_head(world.install.metadata.entries[HEADS + cluster].value).tail
+
+
+async def give_up(world):
+    return await on_server(world, lambda s: give_up_in(Operator(s), packs_of(world.install), True, "me"))
+
+
+async def lose_the_ends(world, clusters):
+    stop(world)
+    spoil(world, (tail_of(world, cluster) for cluster in clusters))
+    await restart(world)
+    return await give_up(world)
+
+
+def test_each_restore_stops_anew_a_run_that_could_have_been_resumed():
+    once = changes.end_by_restore(ExperimentRecord.begin(experiment()), {"a": 4, "b": 2}, T0 + 100 * S)
+    twice = changes.end_by_restore(once, dict.fromkeys("ab", once.blocks), T0 + 500 * S)
+    assert twice.can_resume and twice.loss.first_blocks == {"a": 4, "b": 2}
+    assert twice.leases_end_us > T0 + 530 * S and twice.end_us >= twice.leases_end_us
+    halted = changes.halt(once, T0 + 200 * S, "me")
+    assert changes.end_by_restore(halted, dict.fromkeys("ab", once.blocks), T0 + 500 * S) == halted
+
+
+@simulated
+async def test_the_end_of_a_log_that_a_repair_cuts_off_is_still_there_to_give_up(monkeypatch):
+    monkeypatch.setattr(copies, "HEADS_EVERY_S", 1)
+    world = await running(blocks=6, run_s=10)
+    await world.all_close()
+    await asyncio.sleep(20)
+    stop(world)
+    spoil(world, [tail_of(world, "b")])
+    await start_empty(world)
+    await rebuild(world, accept_loss=True)
+    assert (await give_up(world)).segments.keys() == {"b"}
+
+
+@simulated
+async def test_a_cluster_with_the_most_experiments_can_be_given_up():
+    world = World(1, 1)
+    await world.started()
+    names = {f"e{number}" for number in range(MAX_EXPERIMENTS)}
+    for name in sorted(names):
+        assert await world.users.write("create", world.experiment(name, ["a"], block_us=600 * SECOND_US))
+    await asyncio.sleep(5)
+    assert {each.experiment for each in (await lose_the_ends(world, "a")).blocks} == names
+    link = world.node("a").stream.link
+    await world.until("the cluster takes a node", lambda: link.grant, 20)
+    assert all(record.gaps_in("a") for record in world.records())
+
+
+@simulated
+async def test_after_a_rollback_grants_outrank_those_that_followed_a_give_up():
+    world = await running()
+    old = snapshot(world)
+    for _ in world.nodes:  # Each of them can show the rollback once, which adds as much as one of these.
+        await lose_the_ends(world, "ab")
+        await asyncio.sleep(10)
+    await servers_die(world)
+    put_back(world, old)
+    await restart(world)
+    await asyncio.sleep(10)
+    await world.users.write("create", world.experiment("new", ["a", "b"], blocks=600))
+    await asyncio.sleep(5)
+    for node in world.nodes:
+        assert {each.name for each in node.stream.link.grant.experiments if not each.halted} == {"new"}
+
+
+def test_a_wait_for_servers_on_other_machines_names_the_one_that_does_not_run(tmp_path, monkeypatch):
+    servers = [Server(name=name, host="127.0.0.1", port=7000 + 10 * n) for n, name in enumerate("abc")]
+    Manifest.new(local=False).with_servers(servers).save(tmp_path)
+    monkeypatch.setattr(installs.Bundle, "tls", lambda _: None)
+    monkeypatch.setattr(installs, "not_ready", lambda *_: "it waits")
+    monkeypatch.setattr(installs, "_state", lambda bundle: bundle.folder.name != "c")
+    with pytest.raises(UnavailableError, match=r"^c is not ready: it waits.$"):
+        installs.Install(tmp_path).wait_ready(["a", "b", "c"], -1)
+
+
+def test_every_unit_with_a_read_only_system_has_a_folder_for_temporary_files():
+    units = [file.read_text() for file in (Path(__file__).parents[2] / "examples/systemd").glob("*.service")]
+    assert units and all("PrivateTmp=yes" in unit for unit in units if "ProtectSystem=strict" in unit)
+
+
+def still_open(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
+@still_open("Fleet time resumes at the snapshot, and the lost blocks end there.")
+@simulated
+async def test_a_rollback_loses_every_block_up_to_its_witness_s_last_answer():
+    world = await running(lease_us=60 * SECOND_US)
+    answered_us = true_us() + 30 * SECOND_US
+    await on_server(world, lambda s: s.core.catalog.note_rollback(Rollback(), "a node", answered_us))
+    await asyncio.sleep(60)
+    (record,) = world.records()
+    assert record.is_lost("a", record.experiment.block_at(answered_us) - 1)
+
+
+@still_open("`give-up` marks every stream as gone, and nothing remembers their leases.")
+@simulated
+async def test_after_a_give_up_no_seal_omits_a_node_that_is_cut_off():
+    world = await running(lease_us=120 * SECOND_US)
+    world.network.cut(("b",), ("s",))
+    await lose_the_ends(world, "b")
+    await asyncio.sleep(30)
+    (record,), seals = world.records(), await read_seals(world)
+    after_gap = record.gaps_in("b")[-1][1]
+    assert all(
+        seal.missing for (cluster, block), seal in seals.items() if cluster == "b" and block >= after_gap
+    )
+
+
+@still_open("A server ignores a store whose revision is below the one that it has seen.")
+@simulated
+async def test_a_server_that_runs_through_a_rollback_of_the_metadata_drops_the_lost_history():
+    world = await running()
+    metadata = world.install.metadata
+    entries, revision = dict(metadata.entries), metadata.revision
+    metadata.revision += 10**5  # As after a day.
+    await world.users.write("create", world.experiment("lost", ["a"], blocks=600))
+    metadata.entries, metadata.revision = entries, revision
+    await asyncio.sleep(30)
+    assert "lost" not in world.install.machines["s1"].server.core.catalog.records
+
+
+@still_open("It takes only absence or wrong bytes for a loss.", UnavailableError)
+@simulated
+async def test_a_segment_that_is_listed_and_cannot_be_served_can_be_given_up():
+    async def read(holder, pack, offset, size):
+        if (pack, offset) == (lost.pack, lost.offset):
+            raise UnavailableError("the store fails to serve it")
+        return await read_sound(holder, pack, offset, size)
+
+    world = await running(blocks=6, run_s=30)
+    lost, packs = (
+        decode_head(world.install.metadata.entries[HEADS + "a"].value).reports,
+        packs_of(world.install),
+    )
+    read_sound, packs._read = packs._read, read
+    found = await on_server(world, lambda server: give_up_in(Operator(server), packs, False, "me"))
+    assert found.packs == [lost.pack]
+
+
+@still_open("Retention reads every log before anything expires.")
+@simulated
+async def test_other_regions_packs_expire_while_a_home_is_down():
+    def expired_before():
+        return policy_in(Outcome(True, 0, world.install.metadata.read(RETENTION))).expiry.before_period
+
+    world = World(1, len(ZONES), list(ZONES.values()))
+    await world.started()
+    await on_server(world, lambda server: server.meta.transact(put={HOMES: msgspec.msgpack.encode(AT_HOME)}))
+    keeper, *_ = map(equip, world.install.machines.values())
+    await on_server(world, lambda _: keeper.keep_for(6 * SECOND_US))
+    await asyncio.sleep(3)
+    await world.users.write("create", world.experiment("alpha", ["a", "b"], block_us=SECOND_US, blocks=200))
+    world.node("a"), world.node("b")
+    await asyncio.sleep(15)
+    for machine in world.install.machines.values():
+        if region_of(machine.zone) == "eu":
+            machine.server.process.kill()
+    await asyncio.sleep(20)
+    before = expired_before()
+    await asyncio.sleep(30)
+    assert expired_before() > before
+
+
+@still_open("A witness shows only that there was a rollback, and not what it undid.")
+@simulated
+async def test_a_token_stays_revoked_after_a_rollback_that_a_node_shows():
+    world, leaked = await running(), Credential(sha256=token_hash("leaked"), role="reader")
+    catalog = world.install.machines["s1"].server.core.catalog
+    await on_server(world, lambda _: catalog.change_credentials(lambda _: [leaked]))
+    old = snapshot(world)
+    await on_server(world, lambda _: catalog.change_credentials(lambda _: catalog.access.revoke(leaked.id)))
+    await asyncio.sleep(8)
+    await servers_die(world)
+    put_back(world, old)
+    await restart(world)
+    await world.until("a node shows it", lambda: world.install.metadata.read(ROLLBACK), 30)
+    assert not works(world, CREDENTIALS + leaked.id)
+
+
+@still_open("Seats are dealt before servers that take their zones from their machines have told them.")
+def test_no_zone_gets_most_of_the_seats_when_the_zones_come_from_the_machines():
+    zones = {f"s{number}": zone for number, zone in enumerate("aaabc")}
+    seats = seated([Server(name=name, host=name, port=7000) for name in zones])
+    assert 2 * sum(zones[each.name] == "a" for each in seats) < len(seats)
