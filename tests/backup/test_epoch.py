@@ -28,7 +28,9 @@ def test_a_running_experiment_stays_taken_for_a_lease_after_the_restore():
     assert ended.end_us >= ended.leases_end_us > now_us + ended.experiment.lease_us
     grant = Schedule(ended).grant("a", now_us)
     assert (grant.expires_us, grant.suspended, grant.halted, len(grant.pauses)) == (0, True, False, 1)
-    assert end_by_restore(ended, {"a": ended.blocks, "b": ended.blocks}, now_us + S) is ended
+    again = end_by_restore(ended, {"a": ended.blocks, "b": ended.blocks}, now_us + S)
+    assert (again.loss.first_blocks, again.halted_us) == (ended.loss.first_blocks, ended.halted_us)
+    assert again.leases_end_us == ended.leases_end_us + S
 
 
 @pytest.mark.parametrize(("restored_s", "noted"), [(-500, True), (30, True), (65, False), (900, False)])
