@@ -123,6 +123,7 @@ class Copier:
         self._losses, self._known_losses = losses, Losses()
         self._period = 0
         """Of its last copy of the heads."""
+        self._expiry = Expiry()
         self._catalog, self._meta, self._store, self._is_senior = catalog, meta, store, is_senior
         self._copied: dict[tuple[int, str], object] = {}
         """By where its history begins, and its key."""
@@ -152,6 +153,7 @@ class Copier:
 
     def follow(self, expiry: Expiry, removed: Sequence[str] = ()) -> None:
         """Call it in each round of retention."""
+        self._expiry = expiry
         if self._is_senior() and ((expiry, removed) != self._followed or self._are_heads_due):
             self._followed = expiry, removed
             self.catch_up()
@@ -184,8 +186,13 @@ class Copier:
 
     def _new_losses(self) -> Losses | None:
         """None unless some are new since it last copied everything, and a rebuild would meet them."""
-        (ends, lost_bytes), known = self._losses(), self._known_losses
-        ends = {p: end for p, end in ends.items() if kind_of(p) == "kept" or period_of(p) >= self._period}
+        losses, known = self._losses(), self._known_losses
+        ends = {
+            pack: end
+            for pack, end in losses.damaged_until.items()
+            if kind_of(pack) == "kept" or (period_of(pack) >= self._period and not self._expiry.covers(pack))
+        }
+        lost_bytes = losses.named_bytes if self._is_senior() else 0  # Every server hears of those.
         self._known_losses = known._replace(named_bytes=min(lost_bytes, known.named_bytes))
         is_new = any(end > known.damaged_until.get(pack, 0) for pack, end in ends.items())
         return Losses(ends, lost_bytes) if is_new or lost_bytes > known.named_bytes else None
