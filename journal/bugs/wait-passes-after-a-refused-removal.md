@@ -18,4 +18,4 @@ Nothing remembered the refused removal. The rack was still part of the install, 
 
 ## Test
 
-`test_wait_fails_while_they_have_the_only_copies` in `tests/deploy/test_unfinished_removal.py`.
+`test_wait_fails_while_they_have_the_only_copies` in `tests/deploy/test_what_wait_counts.py`.

@@ -17,6 +17,8 @@ from switchback.log.chain import HEADS, decode_head
 from switchback.metadata.store import Outcome
 from switchback.server.catalog.restore_state import CATALOG, RESTORE, restoration_in
 from switchback.server.placement.assignment import ASSIGNMENT, Assignment, decode_assignment
+from switchback.server.placement.formats import FORMAT_OF_0_8, holding_back
+from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
 from switchback.server.placement.homes import HOMES, homes_in
 from switchback.server.placement.leavers import leavers_in
 from switchback.wording.format import listed, size
@@ -66,7 +68,7 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress, quick: bo
         )
     # Repair may have taken hours.
     until_s = max(deadline_s, time.monotonic() + _LEAST_SURVEY_S)
-    while leavers := _leavers(install):
+    while (leavers := _leavers(install)) and not _has_old_owners(install):
         say(f"Waiting for the logs of {listed(leavers)} to leave their former homes.")
         if time.monotonic() > until_s:
             raise UnavailableError(f"The install is not whole yet. {said}")
@@ -78,6 +80,9 @@ def wait_whole(install: Install, timeout_s: float, progress: Progress, quick: bo
     parts = [Part(name, state.zone, True, state.has_etcd, state.has_etcd) for name, state in states.items()]
     homes = homes_in(_read(install, [HOMES]))
     can_bear = tolerance_of(parts, Copies(in_bucket=in_bucket, homes=homes))
+    if leavers:
+        until = f"Until the upgrade is over, {listed(leavers)} would still stop with a former home."
+        can_bear = Tolerance(can_bear.loss, f"{can_bear.text} {until}")
     if not outdated:
         return can_bear
     if can_bear.loss in ("zone", "region"):
@@ -97,6 +102,12 @@ def _leavers(install: Install) -> set[str]:
     assignment = decode_assignment(entries[ASSIGNMENT].value)
     heads = {k.removeprefix(HEADS): decode_head(each.value) for k, each in entries.items() if k != ASSIGNMENT}
     return set(map(cluster_of, leavers_in(heads, Assignment(members=assignment.members, homes=homes))))
+
+
+def _has_old_owners(install: Install) -> bool:
+    """Those of 0.8.0 take no checkpoint when a cluster leaves its home."""
+    heartbeats = [decode_heartbeat(each.value) for each in _read(install, [SERVERS]).entries.values()]
+    return bool(holding_back(heartbeats, FORMAT_OF_0_8 + 1))
 
 
 def why_closed(install: Install) -> str:
