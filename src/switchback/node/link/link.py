@@ -155,6 +155,9 @@ class Link(LinkState):
         """Return once the spool has ended and its Close is committed, or a forwarder can do no more."""
         try:
             await self._keep_talking()
+        except Exception:  # Nobody awaits it until the stream closes.
+            _log.exception("Node %r of %s has stopped sending.", self.spool.origin.node, self.cluster)
+            raise
         finally:
             if self._replacement:
                 hang_up(self._replacement)
