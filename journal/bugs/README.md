@@ -52,6 +52,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cluster that lacked the error counter counted as having no errors](cluster-without-a-counter-reads-zero.md)
 - [A cold start hid requests that hung until the flip](cold-start-hid-hung-requests.md)
 - [A command on S3 could abort after its work](command-aborts-after-its-work.md)
+- [A command needed a temporary folder, and its failure lost its cause](command-output-stood-in-the-way.md)
 - [The pods of a ConfigMap never reached control](config-map-pods-never-reach-control.md)
 - [An export that came through two Collectors was counted twice](copies-through-two-collectors.md)
 - [Lost summaries, damage inside etcd, and other corners](corners-of-the-servers.md)
@@ -334,6 +335,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`recover` gave up the only fresh log, if its server could not read it](recover-gives-up-an-unreadable-log.md)
 - [A refused connection was taken for a cache that serves nothing](refusal-taken-for-a-stopped-cache.md)
 - [A refused halt ended an experiment that was made later](refused-halt-ends-a-later-experiment.md)
+- [Refused watches wedged the agent for good](refused-watches-wedge-the-agent.md)
 - [A relay that had stopped in order never showed a rollback](relay-never-shows-a-rollback.md)
 - [A release at the hour when holds flip gave verdicts on no effect](releases-at-the-hour-of-a-flip.md)
 - [Daily releases moved the interval of a real gain](releases-moved-a-gain-s-interval.md)

@@ -368,3 +368,12 @@ def test_nothing_serves_while_pods_of_an_earlier_selector_run(shop):
     path = shop.path("ReplicaSet", left["metadata"]["name"])
     shop.plane.call(path, {"spec": {"replicas": 0}}, kind="merge")
     until(lambda: serves(target, pool=8))
+
+
+def test_refused_watches_use_up_no_connections(shop):
+    shop.deploy()
+    shop.target()
+    calls = api.Api(str(shop.kubeconfig), None, "kube-system", 30)  # It has no right there.
+    for _ in range(110):
+        with pytest.raises(api.FAILURES, match="403"):
+            next(calls.watch_pods("app=fares", "0"))

@@ -10,6 +10,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Collection, Iterator, Sequence
+from typing import BinaryIO
 
 import msgspec
 
@@ -21,7 +22,8 @@ RESTART_VARIABLE = "SWITCHBACK_RESTART"
 GRACE_S = 0.5
 """Between SIGTERM and SIGKILL, for a command that has to end early."""
 _LOOK_S = 0.02
-_SHOWN_BYTES = 500
+_SHOWN_BYTES = 200
+"""With the words around it, that fits in a trouble's detail."""
 _GUARD = "import os; os.read(0, 1); os.killpg(0, 9)"
 
 
@@ -71,8 +73,8 @@ class Command:
         with (
             _running(command),
             _guarded_group() as group,
-            tempfile.TemporaryFile() as output,
-            tempfile.TemporaryFile() as errors,
+            _scratch_file() as output,
+            _scratch_file() as errors,
             subprocess.Popen(
                 command,
                 stdin=subprocess.PIPE,
@@ -95,9 +97,20 @@ class Command:
                     _end(process, group)
                     raise TargetError(f"{command[0]} took longer than {self._timeout_s:g} s")
             if process.returncode:
-                said = os.pread(errors.fileno(), _SHOWN_BYTES, 0).decode(errors="replace").strip()
+                at = max(0, os.fstat(errors.fileno()).st_size - _SHOWN_BYTES)  # The cause comes last.
+                said = os.pread(errors.fileno(), _SHOWN_BYTES, at).decode(errors="replace").strip()
                 raise TargetError(f"{command[0]} exited with {process.returncode}: {said!r}")
             return os.pread(output.fileno(), MAX_OUTPUT_BYTES, 0)
+
+
+def _scratch_file() -> BinaryIO:
+    """Control must not need a sound disk. Memory comes second, since a daemon may write here for ever."""
+    try:
+        return tempfile.TemporaryFile()
+    except OSError:
+        if not hasattr(os, "memfd_create"):  # Some builds of Python lack it.
+            raise
+        return os.fdopen(os.memfd_create("output"), "w+b")
 
 
 @contextlib.contextmanager

@@ -15,7 +15,7 @@ import yaml
 from lightkube import ApiError, Client, ConfigError, KubeConfig, operators
 from lightkube.core.selector import build_selector
 from lightkube.generic_resource import create_namespaced_resource
-from lightkube.types import PatchType
+from lightkube.types import OnErrorAction, OnErrorResult, PatchType
 
 from switchback.agent.targets.kubernetes import names, ownership
 from switchback.agent.targets.kubernetes.names import Ref
@@ -178,8 +178,15 @@ class Api:
     def watch_pods(self, selector: str, version: str) -> Iterator[tuple[str, Json]]:
         """It raises once it cannot go on from where it was, as when that version has expired."""
         return self._client.watch(
-            _POD, labels={selector: None}, resource_version=version, server_timeout=WATCH_S
+            _POD, labels={selector: None}, resource_version=version, server_timeout=WATCH_S, on_error=_close
         )
+
+
+def _close(error: Exception, _: int) -> OnErrorResult:
+    """The client leaves a refused watch open, and has only a hundred connections."""
+    if isinstance(error, httpx2.HTTPStatusError) and error.response:
+        error.response.close()
+    return OnErrorResult(OnErrorAction.RAISE)
 
 
 @contextmanager
