@@ -35,8 +35,9 @@ Three Valkeys got the same 8,000 lookups a second. The agent flipped one, and th
 | Cache | Turnover | Washout and `settles_within` | Caches that never flip | Switchback |
 |---|---|---|---|---|
 | 4 MB | 1.8 s | 18 s | 54.8% and 63.9%: +9.1 points | Better: +8.5, from +8.1 to +8.9 |
+| 12 MB | 6.8 s | 68 s | 57.0% and 63.6%: +6.6 points | Better: +6.3, from +6.1 to +6.5 |
 
-This cache and one of 12 MB refused the old times of 3 s, at `create`, `create --check` and `apply`. With those times and an agent that started after `create`, the 12 MB cache had all of its kept time excluded, and the verdict was withheld with that cause.
+Both caches refused the old times of 3 s, at `create`, `create --check` and `apply`. With those times and an agent that started after `create`, the 12 MB cache had all of its kept time excluded, and the verdict was withheld with that cause.
 
 ## What is left
 

@@ -188,17 +188,15 @@ def test_every_command_refuses_times_that_a_real_cache_does_not_allow(rig):
     """It takes in a few keys and then none, so its turnover only grows."""
     cache, keys = Cache(rig, "maxmemory 4mb"), iter(range(10**9))
 
-    def add(count):
-        cache.client.mset({f"key-{next(keys)}": "x" * 400 for _ in range(count)})
+    def add_until_it_evicts():
+        before = cache.client.info("stats")["evicted_keys"]
+        while cache.client.info("stats")["evicted_keys"] < before + 200:
+            cache.client.mset({f"key-{next(keys)}": "x" * 400 for _ in range(100)})
 
-    while not cache.client.info("stats")["evicted_keys"]:
-        add(100)
-    cache.client.config_resetstat()
+    add_until_it_evicts()
     Agent(rig, "--cluster", "a", "--name", "v", "--valkey", cache.url, "--hits", "x")
-    until(lambda: "cmdstat_config|get" in cache.client.info("commandstats"))
     cache.await_readings(2)
-    while not cache.client.info("stats")["evicted_keys"]:
-        add(10)
+    add_until_it_evicts()
 
     def run(*words, washout):
         (file := rig.folder / "e.toml").write_text(
