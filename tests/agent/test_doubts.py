@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from switchback.api.scans import Chunk
 from switchback.errors import UnavailableError
 from switchback.ledger.records import Join, Leave, Open, Sealed, Step, Withdraw
+from switchback.ledger.refold import everything
 from switchback.ledger.seal import UnconfirmedSpan
 from switchback.ledger.targets import MAX_TARGETS, OTHERS, Targets
 from switchback.log.chain import LogWriter
@@ -60,6 +61,8 @@ class RefoldingOwner(Owner):
         step = Step(at(second), round(second * S), [*map(Open, plans), *records])
         reports = ledger.replay(step)
         for plan, taken in self.refolder.ready(ledger, self.log.head, ledger.due()):
+            if taken == "everything":
+                taken = everything(ledger.tally(plan.experiment, plan.block))
             if taken := taken and forge(taken):
                 ledger.apply(taken)
                 step.records.append(taken)
