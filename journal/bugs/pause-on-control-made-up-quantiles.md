@@ -20,4 +20,7 @@ We also tried to keep every block, and leave a missing cluster to the terms for 
 | No effect has a verdict | 0 | 0 | 1 | 0 |
 | The interval misses the truth, of all 120 | 0 | 0 | 2 | 0 |
 
+**What it costs.** Each metric has one more number for each seal, beside 37. In three alternating runs on a busy machine, 13,440 seals took 0.95 to 1.7 s to read, against 1.0 to 1.7 s in 0.8.0.
+Their analysis took 0.11 to 0.12 s, against 0.12 to 0.22 s. With 80 seals, the noise hid any difference.
+
 **Tests.** `tests/analysis/test_paused_quantiles.py`, whose truth comes from drawing a launch's requests.

@@ -11,5 +11,7 @@
 Any other crash is now news too. It stands as a verdict of `withheld`, whose first line says that the analysis failed and that no loss would halt the run. So `status`, the list, the gauge and the webhook all tell of it.
 It is never kept as the answer for those seals, so a failure that passes delays a halt only until the next try. A crash does not itself halt the run, since a halt is final and the run may be sound.
 
-**Tests.** `tests/analysis/test_any_file.py` draws legal files, odd values, lost blocks and pauses, and looks five times at each. Before the fix, 14 of 600 crashed, all in this way.
+An analysis that no server has the memory for is not yet told of in this way.
+
+**Tests.** `tests/analysis/test_any_file.py` draws legal files, odd values, lost blocks and pauses, and looks five times at each. Before the fix, 14 of 600 crashed, all in this way. After it none did, and nor did 1,000 more with neighbours, edits, set-asides, halts or a plan.
 `test_a_crash_of_the_analysis_is_urgent_news_once_and_the_loss_halts_when_it_ends` is in `tests/halting/test_halting_verdict.py`.
