@@ -18,6 +18,7 @@ fail half way, and restarts. All five failed on the old rules.
 - **Deciding only at readings.** After an outage, control is written with no reading, and an edit can also land between a reading and its write. So a write carries
   the values that it may replace. Kubernetes checks them on the very version that it patches. Valkey has no such write, and checks one call earlier.
 - **Counting a refused write as made.** The property test found that a treatment which was refused for a third value then claimed that value as its own.
+- **Telling the watchdog every value that was read.** Kubernetes' quantities cannot be encoded, so the agent of a CPU request crashed. Only commands need those values.
 
 ## What it costs
 

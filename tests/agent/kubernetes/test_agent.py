@@ -6,6 +6,7 @@ import time
 import pytest
 
 from examples.kubernetes.manifests import workload
+from tests.agent.kubernetes.shop import container
 from tests.agent.rig import Agent, call, free_port
 from tests.agent.test_halt_reach import kill_with_its_watchdog
 from tests.waiting import until
@@ -95,3 +96,14 @@ def test_bad_arguments_are_refused(cli, cluster, arguments, cause):
     own = "--kubeconfig", cluster[0].kubeconfig(), "--kubernetes", *arguments.split()
     refused = cli("agent", "--cluster", "a", *own, check=False)
     assert refused.returncode == 1 and cause in refused.stderr
+
+
+def test_it_drives_a_quantity_and_its_watchdog_restores_that(rig, shop):
+    shop.deploy()
+    own = *shop.install_agent(object="deployment/fares"), "--kubeconfig", shop.kubeconfig, "--timeout=20s"
+    cluster = rig.create(arms="control.cpu = 0.1\ntreatment.cpu = 0.25")
+    agent = Agent(rig, "--cluster", cluster, "--setting=cpu=resources.requests.cpu", *own)
+    until(lambda: "for treatment" in agent.said() or agent.process.poll() is not None)
+    assert agent.process.poll() is None
+    agent.kill()
+    until(lambda: container(shop.get())["resources"]["requests"]["cpu"] == "100m")

@@ -84,7 +84,7 @@ class State(NamedTuple):
     """When the readings began to fail, if the latest did."""
     overwrite: Overwrite | None = None
     shown: Settings = {}  # noqa: RUF012
-    """The last value that a reading gave for each setting."""
+    """The last value that was read of each setting, unless the target says what it was asked for."""
     proven: dict[str, tuple[Any, ...]] = {}  # noqa: RUF012
     """By setting, the treatments that have read back as they were written."""
     untried: frozenset[str] = frozenset()

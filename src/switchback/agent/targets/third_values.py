@@ -41,7 +41,7 @@ def after_reading(state: State, reading: Reading) -> State:
     return state._replace(
         pending=replace(pending, wandering=tuple(sorted(wandering))),
         writes=writes,
-        shown=state.shown | shown,
+        shown=state.shown | among(shown.keys() - reading.asked.keys(), shown),
         proven=proven,
         untried=frozenset(untried),
         broken_off=frozenset(),
