@@ -28,11 +28,12 @@ class Watched:
     """An install, and one node that sends 100 measurements a second for as long as it has credit."""
 
     @classmethod
-    async def start(cls, servers=1):
+    async def start(cls, servers=1, **changes):
         self = cls()
         self.world = world = await started(servers)
         experiment = world.experiment("alpha", [CLUSTER], block_us=S, blocks=1200)
-        await world.users.write("create", msgspec.structs.replace(experiment, auto_halt=True))
+        self.experiment = msgspec.structs.replace(experiment, **{"auto_halt": True} | changes)
+        await world.users.write("create", self.experiment)
         self.node = await RawClient.join(world)
         self.machine = world.install.owner(CLUSTER)
         ((slot, self.core),) = ((s, c) for s, c in self.machine.server.owners.items() if c.shards)
@@ -84,6 +85,20 @@ async def test_treatment_is_withheld_while_the_watch_cannot_see_and_status_says_
     assert watched.withheld and why in watched.core.faults()[0]
     await watched.run(3, Watching())
     assert not watched.withheld and not watched.core.faults()
+
+
+@pytest.mark.parametrize("is_turned_on", [True, False])
+@simulated
+async def test_an_edit_of_auto_halt_moves_the_guard_only_once_it_takes_effect(is_turned_on):
+    watched = await Watched.start(auto_halt=not is_turned_on, lease_us=300 * S)
+    await watched.run(5, None)
+    assert await watched.world.users.write(
+        "edit", msgspec.structs.replace(watched.experiment, auto_halt=is_turned_on)
+    )
+    await watched.run(240, None)
+    assert watched.withheld != is_turned_on
+    await watched.run(240, None)
+    assert watched.withheld == is_turned_on
 
 
 @simulated

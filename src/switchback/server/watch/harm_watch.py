@@ -12,7 +12,7 @@ import contextlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 
 import msgspec
 from aiohttp import web
@@ -22,7 +22,7 @@ from switchback.errors import UnavailableError
 from switchback.ledger.fold import FIRST_MINUTES_US
 from switchback.ledger.shards import cluster_of
 from switchback.metadata.store import MetaStore
-from switchback.schedule.versions import ExperimentRecord, Suspension, Trip
+from switchback.schedule.versions import ExperimentRecord, Suspension, Trip, Version
 from switchback.segments.replicated.https import ROOT
 from switchback.server.catalog.catalog import SuspensionChange
 from switchback.server.core import Core
@@ -40,6 +40,7 @@ from switchback.server.watch.deltas import (
 from switchback.server.watch.last_hour import LastHour, Seen
 from switchback.server.watch.readings import Readings
 from switchback.server.watch.restarts import Restarts
+from switchback.server.watch.rules.grave_levels import coming
 from switchback.server.watch.rules.recent import RecentBlocks
 from switchback.server.watch.rules.screening import ScreenSuspender
 from switchback.server.watch.rules.signals import signals_of
@@ -69,6 +70,8 @@ class HarmWatch:
         self._last_hour = LastHour()
         self._unseen: frozenset[str] = frozenset()
         self._watched: dict[str, Watched] = {}
+        self._coming: dict[str, Watched] = {}
+        """For versions that have yet to begin. They only give nodes their first thresholds."""
         self._unstored: dict[str, tuple[Suspension, ...]] = {}
         """By experiment, the suspensions that have begun and may not be in the catalog."""
         self._looked_us = 0
@@ -226,7 +229,7 @@ class HarmWatch:
             return replace(old, recent=RecentBlocks(version), unread={})
         if not (signals_of(version.experiment) or record.suspended(now_us)):
             return None
-        suspender = (ScreenSuspender if version.experiment.is_screening else Suspender)(version, now_us)
+        suspender = _suspender(version, now_us)
         suspender.first_moment.broken_before = None
         if old:
             suspender.take_over(old.suspender)
@@ -279,7 +282,26 @@ class HarmWatch:
 
     async def _read_seals(self, now_us: int) -> None:
         owners = cache(lambda: asyncio.ensure_future(self._source.held_totals()))  # Once for all, if at all.
-        await asyncio.gather(*(self._judge_seals(*each, owners, now_us) for each in self._watched.items()))
+        self._coming = {
+            name: self._watch_ahead(record, version, now_us)
+            for name, record in self._core.catalog.records.items()
+            if (version := coming(record, now_us)) and self._core.is_dealt(name)
+        }
+        await asyncio.gather(
+            *(self._judge_seals(*each, owners, now_us) for each in self._watched.items()),
+            *(self._foresee(*each, owners, now_us) for each in self._coming.items()),
+        )
+
+    def _watch_ahead(self, record: ExperimentRecord, version: Version, now_us: int) -> Watched:
+        if (old := self._coming.get(record.name)) and old.recent.version.digest == version.digest:
+            return old
+        last_hour, restarts = partial(self._seen_before, record), Restarts(self._meta, record.name)
+        return Watched(_suspender(version, now_us), RecentBlocks(version), last_hour, now_us, restarts)
+
+    async def _foresee(self, name: str, watched: Watched, owners: AskOwners, now_us: int) -> None:
+        async with _contained(name):
+            await watched.foresee(self._reader, owners, now_us)
+            await self._store_grave_levels(name, watched, now_us)
 
     async def _judge_seals(self, name: str, watched: Watched, owners: AskOwners, now_us: int) -> None:
         async with _contained(name):
@@ -295,9 +317,20 @@ class HarmWatch:
                     await self._withdraw(
                         name, await asyncio.to_thread(watched.recent.harmful_candidates, now_us)
                     )
-            catalog = self._core.catalog
-            if levels := watched.new_grave_levels(catalog.record_of(name), catalog.records.values(), now_us):
+            await self._store_grave_levels(name, watched, now_us)
+
+    async def _store_grave_levels(self, name: str, watched: Watched, now_us: int) -> None:
+        catalog = self._core.catalog
+        if levels := watched.new_grave_levels(catalog.record_of(name), catalog.records.values(), now_us):
+            try:
                 await catalog.set_grave_levels(name, levels)
+            except UnavailableError:
+                watched.wrote_levels_us = 0
+                raise
+
+
+def _suspender(version: Version, now_us: int) -> Suspender:
+    return (ScreenSuspender if version.experiment.is_screening else Suspender)(version, now_us)
 
 
 @contextlib.contextmanager

@@ -66,8 +66,10 @@ class LastHour:
 
     def before(self, record: ExperimentRecord) -> list[Seen]:
         """Without what came after its start, if that was just now."""
-        known = self._before.get(record.name)
-        return known[1] if known else list(self.of(record.clusters()))
+        if (known := self._before.get(record.name)) is None:
+            return list(self.of(record.clusters()))
+        running = record.clusters_at(record.experiment.block_at(known[0]))
+        return [*known[1], *self.of(record.clusters().difference(running))]
 
     def add(self, deltas: Mapping[str, Deltas], treated: Iterable[tuple[str, str]], now_us: int) -> None:
         """`treated` has each cluster and experiment that runs treatment now."""

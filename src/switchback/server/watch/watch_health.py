@@ -84,8 +84,8 @@ class _Block(NamedTuple):
 
 def _block_at(record: ExperimentRecord, now_us: int) -> _Block:
     grid, block = record.experiment, record.experiment.block_at(now_us)
-    is_watched = record.state(now_us) == "running" and signals_of(grid)
-    clusters = record.version_at(block).experiment.weights if is_watched else ()
+    in_force = record.version_at(block).experiment  # As the watch does.
+    clusters = in_force.weights if record.state(now_us) == "running" and signals_of(in_force) else ()
     return _Block(record, grid.start_of(block), grid.start_of(block + 1), clusters)
 
 

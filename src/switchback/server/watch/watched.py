@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.ledger.fold import FIRST_MINUTES_US, infinities_of, presence_of
@@ -19,7 +21,7 @@ from switchback.server.watch.last_hour import Seen
 from switchback.server.watch.restarts import Restarts
 from switchback.server.watch.rules.before import Before
 from switchback.server.watch.rules.cells import Cells
-from switchback.server.watch.rules.grave_levels import renewed
+from switchback.server.watch.rules.grave_levels import coming, fills_a_gap, renewed
 from switchback.server.watch.rules.probes import BLUR_US
 from switchback.server.watch.rules.recent import RecentBlocks
 from switchback.server.watch.rules.signals import Totals
@@ -30,6 +32,7 @@ from switchback.spans import Span
 _WRITES_AT_ONCE = 4
 _WRITE_GAP_US = 3 * SECOND_US // 2
 """Time for a commit that one write has failed to try again from a far region, before the next."""
+_FILL_EVERY_US = 30 * SECOND_US
 
 
 AskOwners = Callable[[], Awaitable[Mapping[str, HeldTotals]]]
@@ -55,7 +58,10 @@ class Watched:
     stored_episodes: tuple[int, int] = (0, 0)
     """`Suspender.episodes_under_treatment` when its scores were last stored."""
     grave_levels_us: int = 0
-    """When they were last renewed."""
+    """When they were last compared with those that are stored."""
+    wrote_levels_us: int = 0
+    foresaw_us: int = 0
+    """When it last read what is usual for a version that has yet to begin."""
     turn_us: int = 0
     """When the new ones may be stored, if there are any."""
     knows_start: bool = False
@@ -96,15 +102,37 @@ class Watched:
     def new_grave_levels(
         self, record: ExperimentRecord, records: Iterable[ExperimentRecord], now_us: int
     ) -> tuple[GraveLevels, ...] | None:
-        if now_us - self.grave_levels_us < (STORE_EVERY_US if record.grave_levels else BLUR_US):
+        """A level that has moved can wait for longer than one that is missing."""
+        since_write_us = now_us - self.wrote_levels_us
+        if (
+            now_us - self.grave_levels_us < BLUR_US
+            or since_write_us < _FILL_EVERY_US
+            or now_us < self.turn_us
+        ):
             return None
-        levels = renewed(record.grave_levels, self.suspender)
-        if are_new := levels != record.grave_levels:
+        levels = renewed(record, self.suspender, now_us)
+        if are_due := levels != record.grave_levels and (
+            since_write_us >= STORE_EVERY_US or fills_a_gap(record, levels, self.recent.version)
+        ):
             self.turn_us = self.turn_us or _turn_us(record, records, now_us)
             if now_us < self.turn_us:
                 return None
+            self.wrote_levels_us = now_us
         self.grave_levels_us, self.turn_us = now_us, 0
-        return levels if are_new else None
+        return levels if are_due else None
+
+    async def foresee(self, reader: Reader, owners: AskOwners, now_us: int) -> None:
+        """What is usual, before its version begins. It reads ever less often."""
+        if now_us - self.foresaw_us < min(
+            max(self.foresaw_us - self.since_us, _FILL_EVERY_US), STORE_EVERY_US
+        ):
+            return
+        self.foresaw_us, monitor = now_us, self.suspender.monitor
+        monitor.recall_before(await self._read_before(reader, owners, now_us))
+        nothing = np.zeros((3, *monitor.thresholds.usual.shape))
+        on_control = np.zeros(nothing.shape[1], bool)
+        monitor.thresholds.set_for(nothing, nothing[0], on_control, monitor.calm, monitor.traffic, 0)
+        self.grave_levels_us = 0
 
     async def store_scores(self, usual: UsualLevels, name: str, now_us: int) -> None:
         """With the levels. The next `store_if_due` takes them away again, before they are out of date."""
@@ -159,7 +187,8 @@ class Watched:
     async def _read_before(self, reader: Reader, owners: AskOwners, now_us: int) -> Before:
         version, rows = self.recent.version, self.suspender.on_treatment.rows
         experiment = version.experiment
-        before = Before(len(rows), self.suspender.signals, experiment.start_of(version.first_block), now_us)
+        start_us = min(experiment.start_of(version.first_block), now_us)
+        before = Before(len(rows), self.suspender.signals, start_us, now_us)
         for seen in await self.last_hour():
             if seen.cluster in rows:
                 before.add(rows[seen.cluster], seen.minute, seen.totals, only_traffic=seen.outdated)
@@ -188,7 +217,8 @@ def _turn_us(record: ExperimentRecord, records: Iterable[ExperimentRecord], now_
 
     Experiments therefore take turns, by name. For its first levels, one waits only for those of its age.
     """
-    running = [one for one in records if one.name <= record.name and one.state(now_us) == "running"]
+    earlier = (one for one in records if one.name <= record.name)
+    running = [one for one in earlier if one.state(now_us) == "running" or coming(one, now_us)]
     gaps_us = (abs(one.experiment.start_us - record.experiment.start_us) for one in running)
     place = len(running) if record.grave_levels else sum(gap_us < STORE_EVERY_US for gap_us in gaps_us)
     return now_us + max(0, place - _WRITES_AT_ONCE) * _WRITE_GAP_US

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from switchback.schedule.experiment import Experiment
+from switchback.schedule.thresholds import made_of
 from switchback.server.watch.rules.signals import Signal, signals_of
 
 
@@ -33,5 +34,4 @@ def _meaning(experiment: Experiment, signal: Signal) -> tuple[object, ...]:
     metric = experiment.metrics[signal.trip.metric]
     if signal.is_traffic:
         return (frozenset(signal.counted),)
-    made_of = metric.series, metric.per, metric.scale, metric.series_unit, metric.gauge
-    return signal.top, signal.bottom, signal.sign, *made_of
+    return signal.top, signal.bottom, signal.sign, *made_of(metric)
