@@ -46,8 +46,28 @@ Three cases still shipped: an agent beside each pod, a gauge, and a process that
 `name_use.py` has what a process says, and `renamed.py` the two rules. The share of processes that lack a name feeds `recorded_everywhere`.
 Our first rule needed an earlier block in which all had the name, and missed a rename in the first block.
 
+## A process that never had the name
+
+Those rules withheld two sound runs that 0.8.0 shipped: one with an idle replica, and one with a second service that had no cache, where no process had a job.
+In the wanted series, each sends the same bytes as a rename.
+
+| Option | Why not, or why |
+|---|---|
+| Hold only a process that once had the name | A canary at a new address never had it, and would ship. |
+| Withhold only if the cluster's traffic fell too | An autoscaler adds renamed pods just as traffic grows. |
+| Compare every name on each page, across agents | Every seal would hold hundreds of names. |
+| Compare only processes that have a job | A count of requests that was renamed before the start would ship again. |
+| **Read the rest of the page** | A rename leaves the work in another name. `other_counts.py` has the rules. |
+
+An unknown counter that moves is work, so a mistake there withholds. The runtime's own are known by their prefixes.
+For processes with no job, `NameUse` gains `also` and `instead`, which are up to 32 hashes each of the unread names that keep step with requests.
+Without them, any counter of bytes that both services have would pass for the new name. A page is read again only while its process lacks a name and has
+shown no work, or twice in its life if it has no job.
+
 ## What stays
 
+- An idle replica still withholds if it lacks a gauge, or has a counter of its own that moves.
+  So does a second service with no job that counts each request in a name of its own.
 - Across agents, a rare event that is renamed on some processes looks like one that has yet to happen there. So does a rename from before the experiment,
   unless the name counts nearly every request.
 - A process at a new address that has no job or service, and none of the experiment's names, looks like an exporter of something else.

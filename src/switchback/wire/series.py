@@ -1,7 +1,7 @@
 """What is said about sources: processes whose own counters and histograms an agent reads for them."""
 
 from collections.abc import Iterable
-from operator import add, attrgetter
+from operator import attrgetter
 from typing import Annotated, Literal
 
 import msgspec
@@ -11,6 +11,7 @@ from switchback.wire.limits import MAX_GROUPS, MAX_LABEL_CHARACTERS, MAX_METRICS
 
 MAX_PROBLEMS = 24
 MAX_NAME_USES = 1024
+MAX_OTHER_NAMES = 32
 MAX_UNCERTAIN = 1 << 40
 MAX_PROBLEM_CHARACTERS = 300
 MAX_SELECTOR_CHARACTERS = 512
@@ -65,13 +66,16 @@ class NameUse(msgspec.Struct, frozen=True, array_like=True, gc=False, order=True
     """Stands for the name and the kind of process."""
     is_in_every_request: bool = False
     """It is about requests, and not readings. A process is then `steady` if it counts nearly all of them in
-    the name, and `without` if it has served many."""
+    the name, and `without` if it has served many. It is `waiting` if that rests on `instead`."""
     steady: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
     quiet: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
     without: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
     waiting: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
     dropped: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
     """Those of the last two that once had it."""
+    also: Annotated[tuple[Count, ...], Meta(max_length=MAX_OTHER_NAMES)] = ()
+    instead: Annotated[tuple[Count, ...], Meta(max_length=MAX_OTHER_NAMES)] = ()
+    """The unread names that keep step with the requests of the `steady`, and of the `waiting`, as hashes."""
 
     @property
     def counts(self) -> tuple[int, ...]:
@@ -80,12 +84,20 @@ class NameUse(msgspec.Struct, frozen=True, array_like=True, gc=False, order=True
 
 def added_up(uses: Iterable[NameUse]) -> tuple[NameUse, ...]:
     """One for each name and kind, in order."""
-    totals: dict[tuple[str, int, bool], list[int]] = {}
+    alike: dict[tuple[str, int, bool], list[NameUse]] = {}
     for use in uses:
-        so_far = totals.setdefault((use.metric, use.key, use.is_in_every_request), [0] * len(use.counts))
-        so_far[:] = map(add, so_far, use.counts)
-    kept = sorted(totals.items())[:MAX_NAME_USES]
-    return tuple(NameUse(*name, *(min(each, (1 << 32) - 1) for each in counts)) for name, counts in kept)
+        alike.setdefault((use.metric, use.key, use.is_in_every_request), []).append(use)
+    return tuple(_sum_of(its) for _, its in sorted(alike.items())[:MAX_NAME_USES])
+
+
+def _sum_of(uses: list[NameUse]) -> NameUse:
+    first = uses[0]
+    counts = (min(sum(each), (1 << 32) - 1) for each in zip(*(use.counts for use in uses), strict=True))
+    return msgspec.structs.replace(
+        NameUse(first.metric, first.key, first.is_in_every_request, *counts),  # type: ignore[arg-type]
+        also=tuple(sorted({name for use in uses for name in use.also})[:MAX_OTHER_NAMES]),
+        instead=tuple(sorted({name for use in uses for name in use.instead})[:MAX_OTHER_NAMES]),
+    )
 
 
 class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):

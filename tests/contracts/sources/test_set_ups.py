@@ -6,6 +6,7 @@ The OTLP set-ups ship in `test_sources.py`.
 import asyncio
 import re
 import sys
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from urllib.parse import urlsplit
@@ -19,7 +20,7 @@ from switchback.agent.options import Scraping
 from switchback.agent.series.fetch import Answer, RefusedError
 from tests.agent.series.meters import S, T
 from tests.contracts.sources.ledgers import ARMS, BLOCKS, TREATED, Ledgers, history_of
-from tests.contracts.sources.scraped import answer_with, run_agent
+from tests.contracts.sources.scraped import Discovery, answer_with, given, labelled, run_agent
 from tests.contracts.sources.servers import now_s, until
 from tests.contracts.sources.story import BEGINS_S, BLOCK_S, EVERY_S, Process, Story
 from verification.simulation.loop import simulate
@@ -27,7 +28,7 @@ from verification.simulation.loop import simulate
 DOCS = Path(__file__).parents[3] / "docs"
 MANUAL = (DOCS / "existing-metrics.md").read_text()
 METRICS, COST = re.findall(r"```toml\n(.*?)```", MANUAL, re.DOTALL)
-(GUNICORN,) = re.findall(r"```python\n(.*?)```", (DOCS / "specification/sources.md").read_text(), re.DOTALL)
+(GUNICORN,) = re.findall(r"```python\n(.*?)```", MANUAL, re.DOTALL)
 STORY = Story((Process("any"),), BLOCKS)
 THROUGHOUT = BEGINS_S, STORY.until_s
 
@@ -71,7 +72,14 @@ def app(from_s=-1000.25, to_s=float("inf"), **settings):
 def judge(monkeypatch, tmp_path):
     """Takes pages by their host, and gives the results. By default one agent scrapes them all throughout."""
 
-    def run(pages, agents=None, metrics=METRICS, primary="latency_ms", beside=lambda: asyncio.sleep(0)):
+    def run(
+        pages,
+        agents=None,
+        metrics=METRICS,
+        primary="latency_ms",
+        beside=lambda: asyncio.sleep(0),
+        discovers=False,
+    ):
         async def fetch(_session, url, *_):
             await asyncio.sleep(0.002)
             return Answer(pages[urlsplit(url).hostname]().encode(), "text/plain", None)
@@ -80,7 +88,8 @@ def judge(monkeypatch, tmp_path):
             servers, running = Ledgers(STORY, monkeypatch, tmp_path, history_of(metrics, primary)), []
             for name, span, hosts in agents or [("agent", THROUGHOUT, pages)]:
                 urls = tuple(f"http://{host}:80/metrics" for host in hosts)
-                running.append(run_agent(servers, span, Scraping(urls, (), (), EVERY_S * S), name=name))
+                places = ((), tuple(hosts)) if discovers else (urls, ())
+                running.append(run_agent(servers, span, Scraping(*places, (), EVERY_S * S), name=name))
             await asyncio.gather(beside(), *running)
             return await servers.verdict()
 
@@ -279,3 +288,101 @@ def test_an_exporter_beside_apps_is_not_held_to_their_names(judge):
         return {"redis_commands_total": int(now_s() + 1000)} if host == "c" else samples
 
     assert_ships(with_own_agents(judge, shown, MEAN_MEMORY))
+
+
+def runtime():
+    """What grows on any page, even with no request."""
+    age_s = int(now_s() + 2000)
+    return {
+        "process_cpu_seconds_total": age_s / 50,
+        "go_memstats_mallocs_total": 900 * age_s,
+        "go_gc_duration_seconds_count": age_s // 5,
+        'promhttp_metric_handler_requests_total{code="200"}': age_s // EVERY_S,
+        "# TYPE shop_uptime_seconds gauge\nshop_uptime_seconds": age_s,
+        "config_loads_total": 1,
+    }
+
+
+def with_a_new_replica(judge, monkeypatch, is_busy, has_own_agent, extra=dict):
+    """Its page has a series only from its first request on."""
+    new = app(2.5 * BLOCK_S)
+
+    def page(process):
+        prefix = "new_" * (process is new)
+        own = {prefix * name.startswith("http") + name: value for name, value in series(process).items()}
+        shown = {name: value for name, value in own.items() if is_busy or not name.startswith("new_")}
+        return text(shown | runtime() | extra() | start(process))
+
+    pages = {host: partial(page, each) for host, each in {"a": app(), "b": app(-950), "new": new}.items()}
+
+    async def targets(discovery, *_):
+        url, is_listed = (
+            f"http://{discovery.place}:80/metrics",
+            discovery.place != "new" or new.lives(now_s()),
+        )
+        return {url: given(url)._replace(listings=labelled(job="shop"))} if is_listed else {}
+
+    monkeypatch.setattr(Discovery, "targets", targets)
+    agents = [(host, THROUGHOUT, [host]) for host in pages] * has_own_agent
+    return judge(pages, agents, MEAN_MEMORY, discovers=True)
+
+
+@pytest.mark.parametrize("has_own_agent", [False, True])
+@pytest.mark.parametrize("is_busy", [False, True], ids=["idle", "renamed"])
+def test_a_new_replica_without_the_names_is_held_to_them_only_if_it_works(
+    judge, monkeypatch, is_busy, has_own_agent
+):
+    found = with_a_new_replica(judge, monkeypatch, is_busy, has_own_agent)
+    if is_busy:
+        assert "as after a deploy that renames" in " ".join(found.reasons), found.headline
+    else:
+        assert_ships(found)
+
+
+HIT_RATE = f"""{MEAN_MEMORY}
+[metrics.hit]
+better = "higher"
+series = "hits_total"
+per = "lookups_total"
+margin = 0.05
+"""
+WITHOUT_A_CACHE = {
+    "nothing else": ({}, True),
+    "what the others count too": ({"bytes_sent_total": 500}, True),
+    "work of its own": ({"bytes_sent_total": 500, "mails_total": 0.1}, True),
+    "renamed": ({"bytes_sent_total": 500, "cache_lookups_total": 1, "cache_hits_total": 0.5}, False),
+    "renamed, and alone": ({"cache_lookups_total": 1}, False),
+}
+
+
+def beside_a_cache(judge, rates):
+    """No process has a job. `rates` are what the third counts for each request."""
+
+    def shown(host, samples):
+        asked = next(iter(samples.values()))
+        its = rates if host == "c" else {"bytes_sent_total": 500, "lookups_total": 1, "hits_total": 0.5}
+        return samples | runtime() | {name: int(rate * asked) for name, rate in its.items()}
+
+    return with_own_agents(judge, shown, HIT_RATE)
+
+
+@pytest.mark.parametrize(("rates", "ships"), WITHOUT_A_CACHE.values(), ids=WITHOUT_A_CACHE)
+def test_a_service_with_no_job_is_held_to_a_name_only_if_another_stands_in_its_place(judge, rates, ships):
+    found = beside_a_cache(judge, rates)
+    if ships:
+        assert_ships(found)
+    else:
+        assert "series hit cannot be made" in " ".join(found.reasons), found.headline
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A counter that moves is taken for requests.")
+def test_an_idle_replica_with_a_counter_that_moves_ships(judge, monkeypatch):
+    def pings():
+        return {"pool_pings_total": int(now_s())}
+
+    assert_ships(with_a_new_replica(judge, monkeypatch, False, False, pings))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its page looks just like a rename's.")
+def test_a_service_with_no_job_that_counts_each_request_in_a_name_of_its_own_ships(judge):
+    assert_ships(beside_a_cache(judge, {"orders_total": 1}))

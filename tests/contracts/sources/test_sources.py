@@ -236,6 +236,11 @@ def test_a_guardrail_that_a_deploy_renames_on_one_process_does_not_ship(judge, l
     assert ("from whose series size cannot be made" in " ".join(found.reasons)) == bool(lacks)
 
 
+def test_an_idle_replica_that_has_yet_to_show_its_counters_ships(judge):
+    found = judge(fleet(Process("spare", from_s=700, pace=0, lacks=("asked_total", "failed_total"))))
+    assert found.verdict == "better", (found.headline, found.reasons)
+
+
 @pytest.mark.parametrize("gauge", ["mean", "sum"])
 def test_a_gauge_that_one_process_lacks_under_treatment_does_not_ship(judge, gauge):
     spans = tuple((at(block, 5), at(block + 1, 5)) for block in TREATED)

@@ -169,7 +169,7 @@ def parse_exposition(body: bytes, rules: Rules, openmetrics: bool = False) -> Pa
     known, parts, buckets, unit_us = lines.known, samples.parts, samples.buckets, 1e6 if openmetrics else 1e3
     levels: dict[Series, Point] = {}
     broken: dict[str, str] = {}
-    body = b"\n" + body.removeprefix(_BOM)
+    body = page.body = b"\n" + body.removeprefix(_BOM)
     for text in chain.from_iterable(_slices(body, lines, samples, levels, broken)):
         head, _, number = text.rpartition(b" ")
         line, time = known.get(head), b""

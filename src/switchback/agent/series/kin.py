@@ -13,11 +13,12 @@ series whose selector rules out the labels of the process's requests.
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cache, lru_cache, partial
 from typing import NamedTuple
 
 from switchback.agent.series.intervals import Increase
-from switchback.agent.series.name_use import Kind, Side, Usage
+from switchback.agent.series.name_use import Kind, Side, Usage, hashed
+from switchback.agent.series.other_counts import OtherCounts, stem_of
 from switchback.agent.series.points import MAX_SERIES, Labels, Series
 from switchback.agent.series.rules import Listings, Rules, Term
 from switchback.schedule.selectors import matches
@@ -91,9 +92,12 @@ class Kinship:
         self._lacks: dict[Pairing, _Lack | None] = {}
         self._gauges: set[SeriesRule] = set()
         """Those that its process has had. `levels` judges one that leaves."""
+        self.others = OtherCounts()
+        self._stems: dict[Side, set[str]] = {}
 
     def note_restart(self) -> None:
         self._gauges.clear()
+        self.others.note_restart()
 
     def see(
         self,
@@ -134,14 +138,36 @@ class Kinship:
                 kin.share = counts[side] / requests[pairing]
                 kin.whole_us = kin.whole_us or now_us * (now_us - kin.lacked_us > longest_us)
         self._lacks = lacks
+        self._note_usage(rules, shown, counts, gauges, requests)
+
+    def _note_usage(
+        self,
+        rules: Rules,
+        shown: set[Side],
+        counts: defaultdict[Side, float],
+        gauges: set[SeriesRule],
+        requests: dict[Pairing, float],
+    ) -> None:
+        self._stems = {}
+        for rule, is_per, selector in rules.terms:
+            self._stems.setdefault(Side(rule, is_per), set()).add(stem_of(selector.family))
+        self._usages = {side: self._usages.get(side) or Usage() for side in self._stems}
         served = {pairing.side for pairing, count in requests.items() if count}
-        wanted = (Side(term.rule, term.is_per) for term in rules.terms)
-        self._usages = {side: self._usages.get(side) or Usage() for side in wanted}
+        works = cache(lambda: any(counts.values()) or self.others.may_have_worked())
         for side, usage in self._usages.items():
             if side in shown:
                 usage.see_shown(bool(counts[side]) or side.rule in gauges)
+            elif side.counts:
+                usage.see_absent(usage.was_shown or usage.is_without or works())
             else:
-                usage.see_absent(side.counts or bool(side.rule.tick_us) or side in served)
+                usage.see_absent(bool(side.rule.tick_us) or side in served)
+        if not self._kind:
+            by_metric = defaultdict[str, float](float)
+            for (side, beside), count in requests.items():
+                if side.counts and count:
+                    by_metric[beside] = min(by_metric[beside] or count, count)
+            self.others.measure(by_metric)
+        self.others.drop_page()
 
     def told(self, listings: Listings) -> Iterator[NameUse]:
         """For the servers, which see the processes of every agent."""
@@ -152,10 +178,22 @@ class Kinship:
                 yield usage.told(side, kind)
         for pairing, lack in self._lacks.items():
             if (side := pairing.side).counts:
-                is_without = lack is not None and lack.served >= _REQUESTS
-                is_steady = lack is None and self._kins[pairing, self._kind].counts_nearly_all
-                key, is_neither = side.key(kind, pairing.beside), not (is_steady or is_without)
-                yield NameUse(side.rule.metric, key, True, int(is_steady), int(is_neither), int(is_without))
+                use = partial(NameUse, side.rule.metric, side.key(kind, pairing.beside), True)
+                in_step = self.others.in_step.get(pairing.beside, frozenset())
+                unread = hashed(in_step.difference(*self._stems.values()))
+                if lack is None and self._kins[pairing, self._kind].counts_nearly_all:
+                    yield use(steady=1, also=unread)
+                elif lack is None or lack.served < _REQUESTS:
+                    yield use(quiet=1)
+                elif (
+                    kind
+                    or self._usages[side].was_shown
+                    or in_step & self._stems[side]
+                    or not self.others.is_known
+                ):
+                    yield use(without=1)
+                else:  # With no job, it may be of another service.
+                    yield use(waiting=1, instead=unread) if unread else use(quiet=1)
 
     def lacked(self) -> list[Pairing]:
         """Those that it is held to, and lacks."""

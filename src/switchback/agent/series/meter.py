@@ -109,6 +109,7 @@ class Meter(RowMaker):
         self._unidentified |= reading.page.unidentified
         self._levels.see(reading, rules, longest_us, self.increases.down)
         self.shown.see(reading, longest_us)
+        self._kinship.others.see(reading.page.body)
         self._readings, page = self._readings + 1, reading.page
         self._first_read_us = self._first_read_us or reading.low_us
         if self._first_export_us is None and not reading.whole:

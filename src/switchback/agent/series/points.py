@@ -180,6 +180,8 @@ class Page:
     """Neither its format nor its answer says where it ends, so a series that it lacks may still exist."""
     unwanted: list[tuple[Series, Point]] = field(default_factory=list)
     """The times of a few counters that no rule reads, which may show that several processes export."""
+    body: bytes | None = field(default=None, repr=False, compare=False)
+    """The text of a scrape, from a line feed on. See `other_counts`."""
 
     @cached_property
     def exported(self) -> tuple[str, ...]:
