@@ -90,6 +90,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Early looks spent 10% of error where the manual said 1%](early-looks-spent-ten-percent.md)
 - [A first start could log that the metadata was lost](early-owner-finds-no-metadata.md)
 - [Removing a guardrail or a cluster turned harmful into Ship it](edit-cleared-harm.md)
+- [Nodes that are cut off have no thresholds after an edit, or before the start](edit-disarms-cut-off-nodes.md)
 - [`remove` blamed a sound server during an election](election-blames-a-sound-server.md)
 - [Nodes ignored the grants of an install that started again empty](emptied-install-cannot-grant.md)
 - [A majority of etcd's members returned with empty disks, and nobody was told](emptied-majority-rejoins-in-silence.md)
@@ -190,6 +191,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An idle forked worker kept treatment after `halt` exited with 0](idle-child-keeps-treatment.md)
 - [An idle forked child took its parent's replies](idle-child-takes-its-parent-s-replies.md)
 - [A first retention deleted what young blocks needed](idle-pins-expire-young-blocks.md)
+- [An idle replica, or a second service, is taken for a rename](idle-replica-is-taken-for-a-rename.md)
 - [A callback that had applied treatment was taken not to drive it](ignored-callback-leaves-treatment-on.md)
 - [Importing a server's code turned `_created` off for the whole process](import-turns-off-created.md)
 - [A histogram's sum was believed though its buckets ruled it out](impossible-sum-was-believed.md)
@@ -455,6 +457,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [analyze counted a spreadsheet's total as a cluster](total-counted-as-a-cluster.md)
 - [A run that ended with a node frozen on treatment gave no warning](treatment-after-a-planned-end.md)
 - [A treatment deleted keys for good](treatment-deletes-keys.md)
+- [An edit that turns the harm watch on takes treatment from a healthy fleet](turning-the-watch-on-stops-treatment.md)
 - [Two deployments under one name retired each other's servers](two-deployments-one-name.md)
 - [Two instruments with one name were counted as one](two-instruments-with-one-name.md)
 - [Open: some crashes do not show in existing metrics](uncaught-exception-is-a-goodbye.md)
