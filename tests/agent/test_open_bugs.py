@@ -1,5 +1,7 @@
 """Bugs of the agent's targets that are still open. Each test says what should be so."""
 
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -85,3 +87,25 @@ def test_a_target_that_names_no_instance_and_stops_answering_has_died():
         [Reading({"pool": 16}), TargetError(), TargetError(), Reading({"pool": 16})],
     )
     should(any(crashes.see(each, at_us, at_us) for at_us, each in enumerate(readings)))
+
+
+STALLED_LOG = """
+import logging, os, sys, threading
+from switchback.service.logs import start_logging
+
+class Stalled:
+    def write(self, line):
+        os._exit(3 if threading.current_thread() is threading.main_thread() else 0)
+
+sys.stderr = Stalled()
+start_logging("agent")
+logging.warning("It is on treatment.")
+"""
+
+
+@pytest.mark.wall_clock
+@open_bug("The agent and its watchdog write their logs themselves, so a stalled reader hangs both.")
+def test_a_line_of_the_log_cannot_hold_up_the_thread_that_restores_control():
+    status = subprocess.run([sys.executable, "-c", STALLED_LOG], check=False).returncode
+    assert status in (0, 3)
+    should(status == 0)
