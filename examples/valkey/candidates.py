@@ -1,7 +1,7 @@
 """LRU against three other policies on real Valkey servers, with a Switchback server killed on the way.
 
-An agent flips each of three caches. Four more get the same requests and stay on one policy each, and their
-hit rates are the truth.
+An agent flips each of three caches. For each policy, three more get the same requests and stay on it. Their
+mean hit rates are the truth, since one tiny cache differs from the next by about a third of a point.
 """
 
 import argparse
@@ -16,11 +16,12 @@ import threading
 import time
 from collections import Counter
 from pathlib import Path
+from statistics import fmean
 
 import numpy as np
 import redis
 from deployment import Processes, program, until
-from run import BIN, ZIPF, has_node
+from run import BIN, ZIPF, await_agent
 from run import switchback as command
 
 import switchback
@@ -28,7 +29,9 @@ from switchback.deploy.ports import free_ports
 
 POLICIES = {"control": "allkeys-lru", "lfu": "allkeys-lfu", "random": "allkeys-random", "ttl": "volatile-ttl"}
 CLUSTERS = ["cache-01", "cache-02", "cache-03"]
+COPIES = {name: [f"{name}-{number}" for number in range(3)] for name in POLICIES}
 SEARCHES_PER_S, ROUTES_A_SEARCH, ROUTES, CACHE_BYTES = 60, 120, 800, 500_000
+WARM_UP_S = 4
 # A cache swings for a few of its keys' lifetimes after a flip, so the washout holds almost four.
 SEARCH = """
 local hits = 0
@@ -68,17 +71,21 @@ def start_cache(processes: Processes, policy: str) -> tuple[str, redis.Redis]:
 
 
 def serve(caches: dict[str, redis.Redis], seed: int, hits: Counter, done: threading.Event) -> None:
+    """Each search goes to every cache before any answer is read, so that the rate stays fixed."""
     random, due_s = np.random.default_rng(seed), time.time()
+    links = {name: cache.connection_pool.get_connection() for name, cache in caches.items()}
     popularity = np.cumsum(np.arange(1, ROUTES + 1) ** -ZIPF)
     nodes = {cluster: switchback.connect(cluster) for cluster in CLUSTERS}
     while not done.wait(due_s - time.time()):
         keys = popularity.searchsorted(random.random(ROUTES_A_SEARCH) * popularity[-1]).tolist()
-        for name, cache in caches.items():
-            request = nodes[name].begin() if name in nodes else None
-            hit = cache.eval(SEARCH, len(keys), *keys) / len(keys)
-            hits[name] += hit
-            if request:
-                request.record(hit=hit)
+        search = links[CLUSTERS[0]].pack_command("EVAL", SEARCH, len(keys), *keys)
+        requests = {cluster: node.begin() for cluster, node in nodes.items()}
+        for link in links.values():
+            link.send_packed_command(search)
+        for name, link in links.items():
+            hits[name] += (hit := link.read_response() / len(keys))
+            if name in requests:
+                requests[name].record(hit=hit)
         hits["searches"] += 1
         due_s += 1 / SEARCHES_PER_S
     for node in nodes.values():
@@ -99,16 +106,22 @@ def run(folder: Path, seed: int, duration: str, html: Path | None) -> dict:
     with Processes(folder) as processes:
         processes.callback(command, "down", folder / "install")
         command("up", folder / "install", "--servers", 3)
-        caches = {name: start_cache(processes, policy)[1] for name, policy in POLICIES.items()}
-        log = processes.enter_context((folder / "agents.log").open("w"))
+        caches = {
+            each: start_cache(processes, POLICIES[name])[1] for name in POLICIES for each in COPIES[name]
+        }
+        urls = {}
         for cluster in CLUSTERS:
-            url, caches[cluster] = start_cache(processes, POLICIES["control"])
-            processes.start(BIN / "switchback", "agent", "--cluster", cluster, "--valkey", url, stderr=log)
-        asyncio.run(until(lambda: all(map(has_node, CLUSTERS)), "An agent did not join"))
+            urls[cluster], caches[cluster] = start_cache(processes, POLICIES["control"])
         hits, done = Counter(), threading.Event()
         (serving := threading.Thread(target=serve, args=(caches, seed, hits, done))).start()
         processes.callback(serving.join)
         processes.callback(done.set)
+        log = processes.enter_context((folder / "agents.log").open("w"))
+        for cluster, url in urls.items():
+            processes.start(BIN / "switchback", "agent", "--cluster", cluster, "--valkey", url, stderr=log)
+        for cluster in CLUSTERS:
+            await_agent(cluster)
+        time.sleep(WARM_UP_S)
 
         arms = "\n".join(f'{name} = {{ policy = "{policy}" }}' for name, policy in POLICIES.items())
         (file := folder / "eviction.toml").write_text(
@@ -127,7 +140,8 @@ def run(folder: Path, seed: int, duration: str, html: Path | None) -> dict:
         results = results_once(lambda results: not results["running"])
         print(command("results", "eviction", *(["--html", html] if html else [])), file=sys.stderr)
         print(command("history", "eviction"), command("audit", "eviction"), sep="\n", file=sys.stderr)
-        truth = {name: (hits[name] - hits["control"]) / hits["searches"] for name in POLICIES}
+        rates = {name: fmean(hits[each] / hits["searches"] for each in COPIES[name]) for name in POLICIES}
+        truth = {name: rate - rates["control"] for name, rate in rates.items()}
         return {"truth": truth, "true_winner": max(truth, key=truth.get)} | {
             key: results[key] for key in ("winner", "verdict", "effect", "low", "high", "ranking")
         }

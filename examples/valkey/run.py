@@ -71,17 +71,24 @@ class Size(NamedTuple):
 
 
 FULL = Size(200, 7_000, 1_500_000, 8, warm_up_s=15, block_s=26, washout_s=16, blocks=24, scrape_every="1s")
-SHORT = Size(120, 1_500, 500_000, 2, warm_up_s=4, block_s=4, washout_s=2, blocks=20, scrape_every="200ms")
+SHORT = Size(120, 1_500, 500_000, 2, warm_up_s=4, block_s=6, washout_s=4, blocks=20, scrape_every="200ms")
+"""Its caches turn over in about 0.35 s, and `create` wants five such times within `settles_within`."""
+FAULTS_LATE_S = 2
+"""So that in the short run each reaches past its block's washout."""
 
 
 def switchback(*arguments: object) -> str:
     return subprocess.check_output([BIN / "switchback", *map(str, arguments)], text=True)
 
 
-def has_node(cluster: str) -> bool:
-    """The command fails until a node has named the cluster."""
-    done = subprocess.run([BIN / "switchback", "nodes", cluster, "--json"], capture_output=True)
-    return done.returncode == 0 and bool(json.loads(done.stdout))
+def await_agent(cluster: str) -> None:
+    """Start it under traffic, or the idle time counts in the turnover that `create` holds the washout to."""
+
+    def has_joined() -> bool:
+        done = subprocess.run([BIN / "switchback", "nodes", cluster, "--json"], capture_output=True)
+        return done.returncode == 0 and any(each["role"] == "agent" for each in json.loads(done.stdout))
+
+    asyncio.run(until(has_joined, f"The agent of {cluster} did not join"))
 
 
 def create(file: Path) -> float:
@@ -119,34 +126,33 @@ async def experiment(processes: Processes, size: Size, seed: int) -> dict[str, d
     await asyncio.gather(*(copy.start() for copy in copies))
     limit_memory(copies, size.cache_bytes)
     flipped, *fixed = copies
-    processes.start(
-        *(BIN / "switchback", "agent", "--cluster", "cache-01"),
-        *("--valkey-cluster", f"valkey://127.0.0.1:{flipped.servers[1].port}"),
-        *("--discover", flipped.targets_file, "--scrape-every", size.scrape_every),
-        stderr=processes.enter_context((processes.folder / "agent.log").open("w")),
-    )
-
-    await until(lambda: has_node("cache-01"), "The agent did not join")
     duration_s, file, ended = size.blocks * size.block_s, processes.folder / "eviction.toml", asyncio.Event()
     file.write_text(EXPERIMENT.format(duration_s=duration_s, seed=seed, **size._asdict()))
 
-    async def at(share: float, news: str) -> None:
-        await asyncio.sleep(start_s + share * duration_s - time.time())
+    async def at(after_s: float, news: str) -> None:
+        await asyncio.sleep(start_s + after_s - time.time())
         print(news, file=sys.stderr)
 
     async with aiohttp.ClientSession(raise_for_status=True) as session:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(send_traffic(session, copies, size, seed, ended))
+            processes.start(
+                *(BIN / "switchback", "agent", "--cluster", "cache-01"),
+                *("--valkey-cluster", f"valkey://127.0.0.1:{flipped.servers[1].port}"),
+                *("--discover", flipped.targets_file, "--scrape-every", size.scrape_every),
+                stderr=processes.enter_context((processes.folder / "agent.log").open("w")),
+            )
+            await asyncio.to_thread(await_agent, "cache-01")
             await asyncio.sleep(size.warm_up_s)
             start_s = await asyncio.to_thread(create, file)
             await at(0, "The experiment has begun.")
             before = [await copy.totals(session) for copy in fixed]
-            await at(0.3, "Deploying the service, one pod at a time.")
+            await at(0.3 * duration_s + FAULTS_LATE_S, "Deploying the service, one pod at a time.")
             await asyncio.gather(*(copy.deploy(session) for copy in copies))
-            await at(0.6, "Killing a primary.")
+            await at(0.6 * duration_s + FAULTS_LATE_S, "Killing a primary.")
             for copy in copies:
                 copy.crash_a_primary()
-            await at(1, "The experiment has ended.")
+            await at(duration_s, "The experiment has ended.")
             ended.set()
         after = [await copy.totals(session) for copy in fixed]
     (processes.folder / "answers.json").write_text(json.dumps(flipped.answers))
@@ -194,7 +200,7 @@ def run(folder: Path, size: Size, seed: int, export: Path | None) -> tuple[dict,
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--short", action="store_true", help="100 seconds with tiny caches, not 11 minutes")
+    parser.add_argument("--short", action="store_true", help="140 seconds with tiny caches, not 11 minutes")
     parser.add_argument("--seed", type=int, default=8271)
     parser.add_argument("--export", type=Path, help="a folder for the rows, and the flipped copy's answers")
     parser.add_argument("--json", action="store_true", help="print only JSON")

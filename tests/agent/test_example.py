@@ -12,7 +12,7 @@ from tests.agent.rig import ROOT
 from verification.harness.margins import Limit
 
 LOOKUPS, METRICS = 40, ("metrics.latency_ms", "metrics.hit")
-KEPT_MS = 1950, 4050
+KEPT_MS = 3950, 6050
 """From the washout's end to the block's, with some room for a pod's clock."""
 COPIES_DIFFER = 0.025
 """In hit rate. The flipped copy's effect is not quite the other two's: see journal/valkey-example.md."""
@@ -75,6 +75,7 @@ def recounted_effects(export):
 
 
 def test_lru_against_lfu_agrees_with_the_service_s_answers_and_with_servers_that_never_flip(tmp_path):
+    """The last limit is about seven deviations, with the noise of the copies that never flip."""
     command = [sys.executable, ROOT / "examples/valkey/run.py", "--short", "--json", "--export", tmp_path]
     report = json.loads(printed := subprocess.check_output(command, text=True))
     assert report["audit_ok"] and report["cache_unconfirmed"] > 0, printed
@@ -87,6 +88,7 @@ def test_lru_against_lfu_agrees_with_the_service_s_answers_and_with_servers_that
 
 
 def test_the_best_of_three_policies_wins_and_ships_though_a_server_is_killed():
+    """The checks for carry-over withhold about 1 run in 40 by chance: see journal/steady-ci.md."""
     command = [sys.executable, ROOT / "examples/valkey/candidates.py", "--short", "--json"]
     report = json.loads(printed := subprocess.check_output(command, text=True))
     assert (report["winner"], report["verdict"]) == (report["true_winner"], "better"), printed
