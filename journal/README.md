@@ -213,6 +213,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [The seeded simulation, and what it found](simulation.md)
 - [Two hundred halts, seen from outside](many-halts.md)
 - [Making the suite steady](steady-tests.md)
+- [Tests that failed CI by chance](steady-ci.md)
 - [The tests that had been eased](eased-tests.md)
 - [Fixes first, and the features that wait](features-that-wait.md)
 - [Checks that had been loosened, and what they hid](restored-checks.md)
@@ -233,6 +234,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Three regions at 400 million a second](three-regions.md)
 - [Farepath, through to a verdict](farepath-verdict.md)
 - [Making the suite steady](steady-tests.md)
+- [Tests that failed CI by chance](steady-ci.md)
 - [The outside check of release 0.6.0](promise-check.md)
 
 ### One rule for each way in

@@ -6,7 +6,7 @@ import re
 import subprocess
 from pathlib import Path
 
-import pytest
+from verification.harness.margins import Limit
 
 ROOT = Path(__file__).parents[1]
 NEWEST = ROOT / ".venv/newest/bin"
@@ -30,6 +30,6 @@ def test_the_quick_start_finds_the_true_effect(tmp_path):
     finally:
         run("switchback down ./sb")
     results = json.loads((tmp_path / "results.json").read_text())
-    assert results["effect"] == pytest.approx(-3, abs=0.6) and results["high"] < 0
+    assert abs(results["effect"] + 3) <= Limit(0.6) and results["high"] < 0
     assert results["verdict"] in ("better", "withheld")  # The page says how often that is a false alarm.
     assert "latency_ms" in (tmp_path / "prefetch.html").read_text()

@@ -176,7 +176,8 @@ class Rig:
             time.sleep(0.2)
             return any(each.end_us > time_s * 1e6 for each in sealed_blocks(client, name, [cluster]))
 
-        until(is_sealed)
+        time.sleep(ahead_s := max(0, time_s - time.time()))  # So that its margin shows only the seal's delay.
+        until(is_sealed, 90 - ahead_s)
         found = self.json("blocks", name, "--cluster", cluster)
         assert found[-1]["end_us"] > time_s * 1e6
         return found

@@ -36,6 +36,7 @@ from tests.agent.rig import LFU, LRU
 from tests.agent.test_rules import CONTROL, TREATMENT, Rollout, S, World, want
 from tests.schedule.world import T0, experiment
 from tests.waiting import alive, until
+from verification.harness.margins import Limit
 
 ON_TREATMENT = PendingRestore(instance="first", saves=0).adding({"pool": CONTROL}, [{"pool": TREATMENT}])
 PLAN = BlockPlan("e", 0, 1, Arm.TREATMENT, 100 * S, 200 * S, 0, 0, 100 * S, ("ms",))
@@ -150,7 +151,7 @@ async def test_a_command_that_hangs_in_reading_is_ended_for_control(tmp_path, wh
         await driver._step()
     else:
         assert _Restorer(Orders(0, str(tmp_path), spec, 1), Duty(ON_TREATMENT, unseen={"pool"})).step()
-    assert json.loads(served.read_text()) == {"pool": CONTROL} and time.monotonic() - began_s < 8
+    assert json.loads(served.read_text()) == {"pool": CONTROL} and time.monotonic() - began_s < Limit(8)
 
 
 @pytest.mark.parametrize("returned", [Returned("interrupted", True), Returned("took too long"), Returned()])

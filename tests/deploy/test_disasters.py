@@ -11,6 +11,7 @@ import switchback
 from switchback.server.placement.workers import CORES_VARIABLE
 from tests.creating import started
 from tests.waiting import until
+from verification.harness.margins import Limit
 
 CLUSTERS = [f"k{number}" for number in range(6)]
 LONGEST_WAIT_S = 15
@@ -63,7 +64,7 @@ def test_a_zone_of_nine_servers_is_destroyed_under_load(install, cli, tmp_path, 
             done.set()
     for each in loads:
         each.result()
-    assert max(map(max, waits.values())) < LONGEST_WAIT_S
+    assert max(map(max, waits.values())) < Limit(LONGEST_WAIT_S)
     install.kill(*dead)
     acknowledged = 50 * sum(map(len, waits.values()))
     until(lambda: sum(sum(each["counts"].values()) for each in sealed().values()) == acknowledged)

@@ -13,6 +13,7 @@ from switchback.deploy.etcd.placeholder_members import DEAD_AFTER_S
 from switchback.deploy.remote import fetch
 from switchback.errors import UnavailableError
 from verification.harness import etcd, network, sandbox
+from verification.harness.margins import Limit
 from verification.harness.servers import Servers
 from verification.harness.waiting import until
 
@@ -96,14 +97,14 @@ def vacate_beside_a_blocked_write(folder):
 def test_etcd_commits_while_a_silent_member_s_etcd_member_is_vacated(tmp_path):
     result = sandbox.run("tests.deploy.test_silent_member", tmp_path)
     result.check_returncode()
-    assert float(result.stdout) < LONGEST_PAUSE_S
+    assert float(result.stdout) < Limit(LONGEST_PAUSE_S)
 
 
 def test_etcd_commits_while_an_etcd_member_is_vacated_in_a_container(tmp_path):
     result = sandbox.run("tests.deploy.test_silent_member", tmp_path, "contained")
     result.check_returncode()
     has_waited_for_the_socket, longest_pause_s = json.loads(result.stdout)
-    assert not has_waited_for_the_socket and longest_pause_s < LONGEST_PAUSE_S
+    assert not has_waited_for_the_socket and longest_pause_s < Limit(LONGEST_PAUSE_S)
 
 
 if __name__ == "__main__":

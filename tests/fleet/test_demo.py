@@ -3,6 +3,7 @@ import re
 
 from switchback.cli.demo import _show_progress
 from switchback.fleet.supervisor import Progress
+from verification.harness.margins import Limit
 
 
 def test_the_demo_finds_the_truth_that_a_session_split_misses(cli, tmp_path, monkeypatch):
@@ -11,7 +12,7 @@ def test_the_demo_finds_the_truth_that_a_session_split_misses(cli, tmp_path, mon
     result = cli("demo", "--json")
     demo = json.loads(result.stdout)
     truth, split, switchback = demo["truth"], demo["session_split"], demo["switchback"]
-    assert abs(switchback["effect"] - truth) < 0.15 * truth
+    assert abs(switchback["effect"] - truth) < Limit(0.15 * truth)
     assert 0 < switchback["low"] < switchback["effect"] < switchback["high"]
     assert abs(split["effect"] - truth) > 0.5 * truth
     assert demo["recorded"] == demo["before"] + demo["sealed"] + demo["after"] > 0

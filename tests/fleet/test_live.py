@@ -28,6 +28,7 @@ from switchback.fleet.tally import LATENCY_UNITS_PER_MS
 from switchback.schedule.experiment import Experiment, Metric
 from tests.creating import created
 from tests.waiting import until
+from verification.harness.margins import Limit
 
 COMMAND = [str(Path(sys.executable).with_name("switchback")), "fleet", "--json"]
 SMALL = {"clusters": 2, "nodes": 6, "rate": 3000, "duration_s": 600, "cache_keys": 200}
@@ -166,7 +167,7 @@ def test_a_treatment_can_crash_nodes_and_fail_requests_fast(one_server):
     assert min(node.at_us for node in report.lost_nodes) > experiment.start_us
     for arm, settings in (("control", control), ("treatment", treatment)):
         for metric, truth in full_launch(fleet.spec, settings).items():
-            assert mean(seals["harm"], arm, metric) == pytest.approx(truth, rel=0.25, abs=0.01)
+            assert abs(mean(seals["harm"], arm, metric) - truth) <= Limit(max(0.25 * truth, 0.01))
 
 
 def mean(seals, arm, metric):

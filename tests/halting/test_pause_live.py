@@ -14,6 +14,7 @@ from switchback.cli.client import Client
 from tests.waiting import until
 from verification.harness.creating import create_file_soon
 from verification.harness.etcd import signal_role
+from verification.harness.margins import Limit
 
 pytestmark = pytest.mark.wall_clock
 
@@ -89,7 +90,7 @@ def test_everything_is_paused_in_an_incident_with_no_quorum_and_then_reaches_its
             return found["verdict"] == "better" and found
 
         found = until(results, 240)
-        assert found["effect"] == pytest.approx(-2, abs=0.5) and found["suspended_pairs"] > 2
+        assert abs(found["effect"] + 2) <= Limit(0.5) and found["suspended_pairs"] > 2
         assert "for which it was paused" in found["headline"] and "on-call" in str(found["notes"])
         events = json.loads(cli("history", "pool", "--json").stdout)
         assert [each["action"] for each in events] == ["create", "pause", "resume"]

@@ -16,6 +16,7 @@ from tests.agent.rig import Agent
 from tests.agent.series.meters import Bench, S
 from tests.agent.series.targets import text
 from tests.waiting import until
+from verification.harness.margins import Limit
 
 ASKED = SeriesRule("n", "", "asked_total", 1.0, None, counter="added", spread_us=S)
 FILE = """name = "e"\nclusters = ["a"]\nstart = 2031-01-01T00:00:00Z\nduration = "2d"\nseed = 1
@@ -108,4 +109,4 @@ cost = { better = "lower", series = "replicas", gauge = "sum", per = "asked_tota
     rig.create(block="3s", washout="1s", arms="", metrics=(), clusters=("a",), table=table, more=more)
     rig.sealed_past("e", "a", time.time() + 45)
     row = until(lambda: (found := rig.json("results", "e")["metrics"][0])["control"] and found)
-    assert row["statistic"] == "ratio" and row["control"] == pytest.approx(6 / 2000, rel=0.05)
+    assert row["statistic"] == "ratio" and abs(row["control"] - 6 / 2000) <= Limit(0.05 * 6 / 2000)

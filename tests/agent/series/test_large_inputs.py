@@ -17,6 +17,7 @@ from tests.agent.series.meters import MS, rules
 from tests.agent.series.targets import text
 from tests.agent.series.test_increases import ONE
 from tests.waiting import until
+from verification.harness.margins import Limit
 
 
 def histograms(count):
@@ -74,7 +75,7 @@ def test_a_name_with_too_many_series_is_read_no_further_and_costs_no_other(monke
 def test_one_long_line_takes_no_quadratic_time(odd):
     body, began_s = odd + b"\n" + histograms(1).encode(), time.thread_time()
     assert len(parse_exposition(body, rules(MS)).points) == 1 and len(counts_of(body, Likeness(""))) == 2
-    assert time.thread_time() - began_s < 20
+    assert time.thread_time() - began_s < Limit(20)
 
 
 def test_a_resource_with_no_metrics_is_no_source():
