@@ -16,8 +16,8 @@ A resume lifted whatever was in force when it reached each experiment. Its id wa
 
 A request's first arrival stores the ids of the pauses that are in force, under `resumes/`, and every try lifts only those. The last 1,000 requests are kept. It costs one more write for each request.
 
-Dates would not do, since servers' times differ by more than the gap between a pause and a resume. A request whose very first arrival follows the later pause still lifts it. Only the caller could say what it had seen, and a caller of the API sends no such thing.
+That missed a resume which waited for a quorum, since it could store nothing, as a model tester of the fix showed. So a request is also dated by its arrival, and a later pause is not meant. A command's next try may reach another server, which cannot know of the first. Only the caller does, so it now sends the header `Switchback-Waited-Ms`, which earlier servers ignore. A first try that a proxy holds up until after the later pause still lifts it.
 
 ## Test
 
-`test_a_repeat_of_a_resume_lifts_no_later_pause` and `test_a_resume_that_is_still_at_work_lifts_no_later_pause` in `tests/halting/test_late_requests.py`.
+`test_a_repeat_of_a_resume_lifts_no_later_pause`, `test_a_resume_that_waited_for_a_quorum_lifts_no_later_pause` and `test_a_resume_that_is_still_at_work_lifts_no_later_pause` in `tests/halting/test_late_requests.py`.

@@ -1,10 +1,17 @@
 """The routes of `pause` and `resume` go by what they saw, whatever changes while they work."""
 
-from contextlib import asynccontextmanager
+import asyncio
+from contextlib import asynccontextmanager, contextmanager
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
+from switchback.cli.client import Client
+from switchback.config import ClientConfig
+from switchback.http_client import WAITED
+from switchback.schedule.pauses import Pause
 from switchback.server.catalog import resumes
 from switchback.server.catalog.catalog import Catalog
 from tests.schedule.served import TOKENS, application
@@ -19,8 +26,8 @@ NAMES = "first", "second"
 async def served(folder):
     """The world, and a call of its API. `first` ends long before `second`, whose horizon need not move."""
 
-    async def call(path, **body):
-        answer = await client.post(f"/v1/{path}", json=body, headers=token)
+    async def call(path, headers={}, **body):  # noqa: B006
+        answer = await client.post(f"/v1/{path}", json=body, headers=token | headers)
         assert answer.status == 200, await answer.text()
         return await answer.json()
 
@@ -79,6 +86,45 @@ async def test_a_resume_that_is_still_at_work_lifts_no_later_pause(tmp_path, mon
         await call("resume")
         await (catalog := world.server()).read()
         assert [one.reason for each in catalog.records.values() for one in each.open_pauses] == ["later"]
+
+
+@pytest.mark.wall_clock
+@pytest.mark.parametrize("path", ["resume", "experiments/second/resume"])
+@pytest.mark.parametrize("where", ["here", "on another server"])
+async def test_a_resume_that_waited_for_a_quorum_lifts_no_later_pause(path, where, tmp_path):
+    async with served(tmp_path) as (world, call):
+        await call("experiments/second/pause", reason="earlier")
+        world.now_us += S
+        if where == "here":
+            world.store.hold_answers.append(quorum := asyncio.Event())
+            resuming = asyncio.create_task(call(path))
+            while world.store.hold_answers:
+                await asyncio.sleep(0)
+        world.now_us += 2 * S
+        await world.server().pause("second", Pause(id="p", from_us=world.now_us, reason="later"))
+        world.now_us += 2 * S
+        if where == "here":
+            quorum.set()
+        answer = await (resuming if where == "here" else call(path, {WAITED: "4000"}))
+        await (catalog := world.server()).read()
+        assert [one.reason for one in catalog.records["second"].open_pauses] == ["later"]
+        assert len(answer["refused"]) == 1 and "paused after this was asked for" in answer["refused"][0]
+
+
+def test_a_command_says_how_long_it_has_waited_when_it_tries_again(monkeypatch):
+    @contextmanager
+    def request(*_, headers, **__):
+        sent.append(headers)
+        clock.monotonic = lambda: 5.0
+        yield Mock(status=503 if len(sent) == 1 else 200, read=lambda: b"{}")
+
+    sent, clock = [], SimpleNamespace(monotonic=lambda: 2.0)
+    monkeypatch.setattr("switchback.cli.client.request", request)
+    monkeypatch.setattr("switchback.cli.client.time", clock)
+    monkeypatch.setattr(ClientConfig, "tls", lambda _: None)
+    config = ClientConfig(ingest=(), api=("https://a:1", "https://b:1"), authority="", admin_token="t")
+    Client(config).post("/v1/resume")
+    assert sent == [{}, {WAITED: "3000"}]
 
 
 @simulated

@@ -21,7 +21,7 @@ import msgspec
 from switchback.config import CONFIG_VARIABLE, ClientConfig, load_config
 from switchback.deploy.claims import check_config_is_no_copy
 from switchback.errors import FormatError, InputError, NotFoundError, SwitchbackError, UnavailableError
-from switchback.http_client import CATCHING_UP, NotSentError
+from switchback.http_client import CATCHING_UP, WAITED, NotSentError
 from switchback.http_client.blocking import request
 from switchback.wire.limits import NAME_PATTERN
 
@@ -149,10 +149,15 @@ class Client:
         connect_timeout_s, sent = FIRST_CONNECT_TIMEOUT_S, False
         answers: dict[str, bytes] = {}
         at_work: set[str] = set()
+        tries_s: list[float] = []
 
         def ask(server: str) -> _Reply:
+            tries_s.append(now_s := time.monotonic())
+            waited_s = now_s - tries_s[0]
             try:
-                with self._request(server, method, path, body, token, connect_timeout_s) as response:
+                with self._request(
+                    server, method, path, body, token, connect_timeout_s, waited_s
+                ) as response:
                     if response.getheader(CATCHING_UP):
                         at_work.add(server)
                     return server, (response.status, response.read())
@@ -201,7 +206,14 @@ class Client:
             connect_timeout_s = min(2 * connect_timeout_s, MAX_CONNECT_TIMEOUT_S)
 
     def _request(
-        self, server: str, method: str, path: str, body: bytes | None, token: str, connect_timeout_s: float
+        self,
+        server: str,
+        method: str,
+        path: str,
+        body: bytes | None,
+        token: str,
+        connect_timeout_s: float,
+        waited_s: float = 0,
     ) -> AbstractContextManager[HTTPResponse]:
         return request(
             self._tls,
@@ -209,6 +221,7 @@ class Client:
             _origin(server) + path,
             body,
             token=token,
+            headers={WAITED: f"{waited_s * 1000:.0f}"} if waited_s > 0 else {},
             connect_timeout_s=connect_timeout_s,
             timeout_s=self._timeout_s,
         )

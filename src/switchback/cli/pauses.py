@@ -103,7 +103,7 @@ def resume(name: str | None, everything: bool, as_json: bool) -> None:
                 [*(f"Resumed {_state(each)}" for each in resumed.experiments), *map(clean, resumed.notes)]
             )
         )
-    elif name:
+    elif name and not resumed.refused:
         summary = Client().get(f"/v1/experiments/{name}", type=Summary)
         say(f"Nothing changed, since it was not paused. {_state(summary)}")
     elif not resumed.refused:

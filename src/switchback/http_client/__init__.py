@@ -6,6 +6,8 @@ UnavailableError when no answer comes. Commands use the blocking one, which is m
 
 from switchback.errors import UnavailableError
 
+WAITED = "Switchback-Waited-Ms"
+"""A header of a request that is tried again: how long ago its first try began."""
 CATCHING_UP = "Switchback-Catching-Up"
 """A header of a 503, since a body may be compressed or absent. The work goes on, so a command asks again,
 and another server does not begin the same."""

@@ -3,7 +3,7 @@
 import http.client
 import socket
 import ssl
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import closing, contextmanager
 from urllib.parse import urlsplit
 
@@ -20,6 +20,7 @@ def request(
     body: bytes | None = None,
     *,
     token: str = "",
+    headers: Mapping[str, str] = {},
     connect_timeout_s: float,
     timeout_s: float,
 ) -> Iterator[http.client.HTTPResponse]:
@@ -37,7 +38,7 @@ def request(
             connection.sock.settimeout(timeout_s)
             target = parts._replace(scheme="", netloc="").geturl()
             connection.request(
-                method, target, body, {"Content-Type": "application/json", **authorization(token)}
+                method, target, body, {"Content-Type": "application/json", **authorization(token), **headers}
             )
             yield connection.getresponse()
     except (OSError, http.client.HTTPException) as error:

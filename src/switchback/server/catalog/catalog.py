@@ -62,7 +62,7 @@ from switchback.server.catalog.restore_state import (
     restoration_in,
     rollback_in,
 )
-from switchback.server.catalog.resumes import first_seen
+from switchback.server.catalog.resumes import asked_before, first_seen
 from switchback.server.catalog.scope import Scope
 from switchback.server.placement.formats import FORMAT_OF_0_8, formats_needed, holding_back
 from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
@@ -390,13 +390,14 @@ class Catalog:
             raise UnavailableError(f"An earlier release cannot pause, and {', '.join(earlier)} runs one.")
         return await self._write(decide, is_stop=True)
 
-    async def pauses_meant(self, name: str, author: str, request: str) -> frozenset[str]:
+    async def pauses_meant(self, name: str, author: str, request: str, began_us: int) -> frozenset[str]:
         """The ids of those that a resume of that experiment may lift. With no name, a resume of all."""
         await self.read()
         self.check_restored()
         records = [self.record_of(name)] if name else self.records.values()
-        pauses = {one.id for each in records for one in (*each.open_pauses, *self.unstored_pauses(each.name))}
-        return await first_seen(self._meta, (name, author, request), pauses)
+        pauses = (one for each in records for one in (*each.open_pauses, *self.unstored_pauses(each.name)))
+        ids = asked_before(pauses, began_us, self.known_now().high_us)
+        return await first_seen(self._meta, (name, author, request), ids)
 
     async def resume(
         self, name: str, author: str = "", request: str = "", meant: Collection[str] | None = None

@@ -1,15 +1,19 @@
-"""A `resume` lifts only the pauses that were in force when its request first reached a server.
+"""A `resume` lifts only the pauses that were asked for before it.
 
-A request may be repeated, held up on its way, or still be at work after its caller has gone. So its first
-arrival stores the ids of those pauses, and every try goes by that list. Only the latest requests are kept.
+1. It may wait for a quorum, or be tried on one server after another. So it is dated by its arrival, less the
+   time that its caller says it has waited, and a pause with a later date is not meant.
+2. It may be repeated, or still be at work after its caller has gone. So the first try that has a quorum
+   stores the ids that are meant, and every try goes by that list. Only the latest requests are kept.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 import msgspec
 from blake3 import blake3
 
+from switchback.clock import SECOND_US
 from switchback.metadata.store import MAX_OPERATIONS, MetaStore
+from switchback.schedule.pauses import Pause
 from switchback.wire.frames import decode
 
 RESUMES = "resumes/"
@@ -17,8 +21,13 @@ KEPT_REQUESTS = 1000
 _ids = msgspec.msgpack.Decoder(frozenset[str])
 
 
+def asked_before(pauses: Iterable[Pause], began_us: int, now_us: int) -> set[str]:
+    """Their ids. One that was stored at a time which is still to come is from before a set-back."""
+    return {one.id for one in pauses if one.from_us <= began_us or (one.stored_us or 0) > now_us + SECOND_US}
+
+
 async def first_seen(meta: MetaStore, request: tuple[str, ...], pauses: Collection[str]) -> frozenset[str]:
-    """`pauses` are those in force now. Return those of the request's first arrival."""
+    """`pauses` are those that this try means. Return those of the first try that got here."""
     key = RESUMES + blake3(msgspec.msgpack.encode(request)).hexdigest(16)
     put = {key: msgspec.msgpack.encode(sorted(pauses))}
     entries = (await meta.transact(expect={key: 0}, put=put, read=[RESUMES])).entries

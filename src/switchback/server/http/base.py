@@ -11,6 +11,7 @@ it covers, and one that is marked `open_to_teams`. Every other route refuses it,
 
 import asyncio
 import logging
+import re
 import secrets
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -21,7 +22,9 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from switchback.api.credentials import token_hash
+from switchback.clock import SECOND_US, Interval
 from switchback.errors import FormatError, InputError, NotFoundError, SwitchbackError, UnavailableError
+from switchback.http_client import WAITED
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.credentials import Credential
 from switchback.server.results.outliving import headers_of
@@ -39,6 +42,8 @@ H = TypeVar("H", bound=Callable[..., Any])
 RESPONSES = web.AppKey("responses", Counter[int])
 """How many, by status, to requests under `/v1/`."""
 _CALLER = web.RequestKey("caller", Credential)
+_ARRIVAL = web.RequestKey("arrival", tuple[Interval | None, float])
+"""By fleet time if that was known, and by the loop's clock."""
 _WORKS_OFFLINE = "works_offline"
 _OPEN_TO_HALT_ROLE = "open_to_halt_role"
 _STOPS_TREATMENT = "stops_treatment"
@@ -111,6 +116,15 @@ async def read_json(request: web.Request, type: type[T]) -> T:
         raise InputError(f"The request's body is not valid: {error}") from error
 
 
+def began_us(request: web.Request, catalog: Catalog) -> int:
+    """The latest fleet time at which the caller can have begun its first try."""
+    if not re.fullmatch("[0-9]{1,12}", waited_ms := request.headers.get(WAITED, "0")):
+        raise InputError(f"The header {WAITED} must be a whole number of milliseconds.")
+    arrival, arrived_s = request[_ARRIVAL]
+    since_us = 0 if arrival else int((asyncio.get_running_loop().time() - arrived_s) * SECOND_US)
+    return (arrival or catalog.known_now()).high_us - since_us - 1000 * int(waited_ms)
+
+
 def caller(request: web.Request) -> Credential:
     return request[_CALLER]
 
@@ -172,6 +186,7 @@ class _Gate:
             if not secrets.compare_digest(token_hash(token), self._server_hash):
                 raise _unauthorized("Only servers may call this.")
         else:
+            request[_ARRIVAL] = self._catalog.now(), asyncio.get_running_loop().time()
             await self._check_user(request, token)
         return await handler(request)
 

@@ -21,7 +21,7 @@ from switchback.server.catalog.credentials import Credential
 from switchback.server.catalog.scope import Scope, check_patterns
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import AskedHalt, Halts, KnownExperiment, answering_in_time
-from switchback.server.http.base import caller, open_to_teams, stops_treatment
+from switchback.server.http.base import began_us, caller, open_to_teams, stops_treatment
 from switchback.server.http.routes import post
 from switchback.wording.format import listed
 
@@ -168,24 +168,27 @@ def routes(
                 await halts.commit(stop)
         record = await catalog.resume(name, by.id, request, meant)
         lifted = [each for each in record.pauses if each.lifted_in == request]
-        summaries = [Summary.of(record, catalog.known_now().middle_us)] if lifted else []
-        return Resumed(summaries, list(_notes(record, lifted)))
+        now_us = catalog.known_now().middle_us
+        summaries = [Summary.of(record, now_us)] if lifted else []
+        later = [
+            f"{name} was paused after this was asked for, {one.who_and_why}." for one in record.paused(now_us)
+        ]
+        return Resumed(summaries, list(_notes(record, lifted)), later)
 
     async def resume(request: web.Request, body: ResumeRequest) -> Resumed:
         """Lift its pauses, or the stop that a restore made. A halt and the harm watch's suspensions stay."""
         name, by = request.match_info["name"], caller(request)
-        return await lift(name, by, body.request, await catalog.pauses_meant(name, by.id, body.request))
+        meant = await catalog.pauses_meant(name, by.id, body.request, began_us(request, catalog))
+        return await lift(name, by, body.request, meant)
 
     @open_to_teams
     async def resume_all(request: web.Request, body: ResumeRequest) -> Resumed:
         """Resume every experiment that is paused. One that a restore stopped is resumed only by its name."""
-        meant = await catalog.pauses_meant("", caller(request).id, body.request)
+        meant = await catalog.pauses_meant("", caller(request).id, body.request, began_us(request, catalog))
         now_us, found = catalog.known_now().middle_us, Resumed([], [], [])
         for name, record in list(catalog.within(caller(request).scope).records.items()):
             is_retry = any(each.lifted_in == body.request for each in record.pauses)
-            is_paused = any(
-                one.id in meant for one in (*record.paused(now_us), *catalog.unstored_pauses(name))
-            )
+            is_paused = record.paused(now_us) or catalog.unstored_pauses(name)
             if record.can_resume and now_us < record.experiment.end_us:
                 found.refused.append(
                     f"A restore stopped {name}, and forgot any halt that followed the backup. "
