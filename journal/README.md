@@ -234,7 +234,6 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Three regions at 400 million a second](three-regions.md)
 - [Farepath, through to a verdict](farepath-verdict.md)
 - [Making the suite steady](steady-tests.md)
-- [Tests that failed CI by chance](steady-ci.md)
 - [The outside check of release 0.6.0](promise-check.md)
 
 ### One rule for each way in
