@@ -15,6 +15,7 @@ Add a line for each failure that no change explains, and work down the list by c
 | CI, the first refusal | Not kept. [The Valkey example's journal](valkey-example.md#why-the-short-runs-test-failed-by-chance) has a failure in CI from about then. | | |
 | CI, the second refusal | `test_they_report_through_failovers_and_hear_a_halt[0.5.0-abc]` | `still False`, while it waited for 900 rows in the seals | A node recorded before the start, as below. |
 | A fresh `make -j8` | Set-up | `critical libmamba Failed to create dir 'lib'` | micromamba's lock, as below |
+| A whole run before 0.9.0 | `test_a_cache_that_differs_from_control_is_named_and_not_touched`, in 1 case of 3 | `rig.troubles() is {'v': 'unconfirmed'}` | The test made its idle cache evict, so the new guard rightly waited for a turnover. The other cases looked before the agent had said so. It now empties the cache first. |
 
 ## What was found
 
