@@ -76,7 +76,8 @@ class MetricTally(msgspec.Struct, array_like=True):
 
     def absorb(self, other: "MetricTally") -> None:
         for index in range(SLICES):
-            self.add(index, Summary(other.counts[index], other.invalid[index], other.parts[index], {}))
+            if other.counts[index] or other.invalid[index]:
+                self.add(index, Summary(other.counts[index], other.invalid[index], other.parts[index], {}))
         for key, count in other.buckets.items():
             self.buckets[key] = self.buckets.get(key, 0) + count
 

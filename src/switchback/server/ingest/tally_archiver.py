@@ -22,6 +22,7 @@ from switchback.server.ingest import limits
 from switchback.server.ingest.errands import Errand, ErrandList, Stores, drop
 
 T = TypeVar("T")
+_MERGED_AT_ONCE = 16
 _TALLIES = "its archived tallies"
 
 
@@ -108,7 +109,9 @@ async def _read(plans: dict[bytes, BlockPlan], stores: Stores) -> dict[bytes, by
     async def of_block(pointer: bytes) -> bytes:
         found: list[bytes] = []
         async for page in archive.tally_pages(stores.segments, pointer):
-            found = [merged(plans[pointer], [*found, *page.packed])]
-        return found[0]
+            found += page.packed
+            if len(found) > _MERGED_AT_ONCE:
+                found = [merged(plans[pointer], found)]
+        return merged(plans[pointer], found)
 
     return dict(zip(plans, await asyncio.gather(*map(of_block, plans)), strict=True))
