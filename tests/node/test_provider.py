@@ -65,3 +65,18 @@ def test_a_request_whose_evaluation_failed_is_stored(platform, failure, statuses
         assert node.flush(90) and provider.untracked == 0
     (row,) = platform.rows()
     assert [stamp.status.label for stamp in row.stamps] == statuses
+
+
+@pytest.mark.parametrize("first", ["eviction", "absent"])
+def test_other_providers_flags_push_out_no_request_that_found_one(platform, monkeypatch, first):
+    monkeypatch.setattr("switchback.agent.openfeature.MAX_PINNED", 3)
+    with switchback.connect("cache-01") as node:
+        assert node.wait_ready(90)
+        provider = SwitchbackProvider(node)
+        stamp = provider.resolve_string_details(first, "control").flag_metadata["stamp"]
+        context = EvaluationContext(attributes={"stamp": stamp})
+        assert provider.resolve_string_details("eviction", "", context).flag_metadata["stamp"] == stamp
+        for _ in range(10):
+            provider.resolve_boolean_details("new-checkout", False)
+        provider.track("n", context, TrackingEventDetails(1))
+    assert platform.values() == [1]

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 import switchback
 from switchback.node.spool import last_answer
 from switchback.node.spool.backlog import Backlog
-from switchback.wire.messages import Hello
+from switchback.wire.messages import Hello, Refuse
 from tests.node.processes import run
 from tests.relay.machine import patched
 from tests.waiting import until
@@ -64,9 +64,11 @@ def test_a_relay_whose_stream_closed_for_being_idle(machine, platform):
         10_000_000,
         0,
     )  # So that there are moments with no batch on its way.
-    hasty = "import switchback.relay.service as s; s.IDLE_US, s.REPEAT_NOTES_S = 0, 0.5"
+    hasty = "import switchback.relay.service as s; s.IDLE_US = 0"
     machine.start_relay(program=patched(hasty))
     stream = served_by_a_relay(machine, platform)
+    until(lambda: platform.sessions[1:])
+    platform.sessions[1].send(Refuse("unavailable", "this server is stopping"))
     until(lambda: times_told(platform, stream) > 1)
 
 

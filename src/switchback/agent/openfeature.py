@@ -43,6 +43,8 @@ class SwitchbackProvider(AbstractProvider):
         """Calls of `track` that named no waiting request, and so recorded nothing."""
         self._node = node
         self._pinned: OrderedDict[str, Request] = OrderedDict()
+        self._unfound: OrderedDict[str, Request] = OrderedDict()
+        """Those that have found no flag. Most were for other providers, and must not push out the rest."""
 
     def get_metadata(self) -> Metadata:
         return Metadata(name="switchback")
@@ -89,7 +91,7 @@ class SwitchbackProvider(AbstractProvider):
         labels: dict[str, Any] = {str(k): v for k, v in given.items()} if isinstance(given, Mapping) else {}
         name = _named(evaluation_context)
         with _lock:
-            request = self._pinned.pop(name, None)
+            request = self._pinned.pop(name, None) or self._unfound.pop(name, None)
         if request:
             self._node.open_requests.has_uncounted = True
             request.label(**labels)
@@ -106,15 +108,17 @@ class SwitchbackProvider(AbstractProvider):
         self, key: str, default: Any, context: EvaluationContext | None, kinds: tuple[type, ...]
     ) -> FlagResolutionDetails[Any]:
         name, visit = _named(context), open_visit(self._node)
-        known = self._pinned.get(name) or (visit.request if visit else None)
-        request = known or self._node.peek()
+        named = self._pinned.get(name) or self._unfound.get(name)
+        request = named or (visit.request if visit else self._node.peek())
         pin = cast(StampSet, request._pin)
         flag = find_flag(
             key, pin.stamps, pin.settings.get, lambda each: pin.arms.get(each, Arm.CONTROL.label)
         )
-        if not known:
-            name = self._pin(request)
-        stamp = {STAMP: name if name in self._pinned else ""}
+        if not named:
+            name = "" if visit else os.urandom(12).hex()
+        if name and (not named or (flag and name in self._unfound)):
+            self._pin(name, request, self._pinned if flag else self._unfound)
+        stamp = {STAMP: name}
         if flag is None:
             why = "no current experiment has this name or setting"
             return _error(default, ErrorCode.FLAG_NOT_FOUND, why, stamp)
@@ -127,13 +131,12 @@ class SwitchbackProvider(AbstractProvider):
         metadata = flag.metadata | stamp
         return FlagResolutionDetails(value, reason=flag.reason, variant=flag.variant, flag_metadata=metadata)
 
-    def _pin(self, request: Request) -> str:
-        name = os.urandom(12).hex()
+    def _pin(self, name: str, request: Request, among: OrderedDict[str, Request]) -> None:
         with _lock:
-            self._pinned[name] = request
-            if len(self._pinned) > MAX_PINNED:
-                self._pinned.popitem(last=False)
-        return name
+            self._unfound.pop(name, None)
+            among[name] = request
+            if len(among) > MAX_PINNED:
+                among.popitem(last=False)
 
 
 def _is_number(value: object) -> bool:

@@ -39,7 +39,6 @@ from switchback.wire.limits import check_label
 STOP_S = 8.0
 IDLE_US = 300 * SECOND_US
 """A stream with no client closes after this long, so that no block waits for an idle machine."""
-REPEAT_NOTES_S = 600
 MAX_CLUSTERS = 256
 MAX_LINE_BYTES = 4 << 20
 MAX_LEAD_NS = 1 << 62
@@ -72,6 +71,7 @@ class Relay:
         self._halt_file = HaltFile(options.folder)
         self._clusters: dict[str, Cluster] = {}
         self._closing: set[asyncio.Task[None]] = set()
+        self._witness: asyncio.Task[None] | None = None
         try:
             self._listener = _take_folder(options.folder)
         except OSError as error:
@@ -96,19 +96,27 @@ class Relay:
                 async with asyncio.timeout(POLL_S):
                     await stopping.wait()
             self._review()
-        repeating.cancel()
+        for task in filter(None, (repeating, self._witness)):
+            task.cancel()
         loop.remove_reader(self._listener.fileno())
         self._listener.close()
         await asyncio.gather(*self._closing, *(each.stop(STOP_S) for each in self._clusters.values()))
 
     async def _repeat_notes(self) -> None:
         """A cluster that has no stream here any more may still be the only one that can show a rollback."""
-        while True:
-            idle = last_answer.clusters_in(self._spools("any").parent) - self._clusters.keys()
-            repeats = (last_answer.repeat(self._spools(name), self._link_config(name)) for name in idle)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(REPEAT_NOTES_S):
-                    await asyncio.gather(*repeats, asyncio.Event().wait())
+        idle = last_answer.clusters_in(self._spools("any").parent) - self._clusters.keys()
+        await asyncio.gather(
+            *(last_answer.repeat(self._spools(name), self._link_config(name)) for name in idle)
+        )
+
+    def _review_witness(self) -> None:
+        """Any stream would show a rollback that is yet to come. With none, a note must."""
+        if self._witness and self._clusters:
+            self._witness.cancel()
+            self._witness = None
+        elif not (self._witness or self._clusters or self._closing):
+            root = self._spools("any").parent
+            self._witness = asyncio.create_task(last_answer.stand_witness(root, self._link_config))
 
     def _waiting_hellos(self) -> list[protocol.Hello]:
         known = {key for cluster in self._clusters.values() for key in cluster.stream.clients.by_key}
@@ -147,6 +155,7 @@ class Relay:
             if is_idle and name not in self._options.clusters and cluster.has_sent_all:
                 self._closing.add(task := asyncio.create_task(self._clusters.pop(name).stop(STOP_S)))
                 task.add_done_callback(self._closing.discard)
+        self._review_witness()
 
     def _spools(self, cluster: str) -> Path:
         return cluster_spools_path(self._options.folder, self._options.config.authority, cluster)

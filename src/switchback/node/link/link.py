@@ -66,6 +66,8 @@ class Link(LinkState):
         )
         self.introduced = False
         """Whether a server may have heard of this stream."""
+        self.stays = False
+        """A forwarder that has passed all on stays connected, and so greets any server that restarts."""
         self._open: tuple[Session, Connection] | None = None
         self._replacement: asyncio.Task[Connection] | None = None
         """The calls for a new connection, while the open one is silent or far away."""
@@ -223,7 +225,7 @@ class Link(LinkState):
                 if last:
                     return last
                 self.poke()
-                if is_forwarder and session.passed_on:
+                if is_forwarder and session.passed_on and not self.stays:
                     return wire.Closed()
             raise ConnectionError("the server hung up, or fell silent")
         except ConnectionError:

@@ -9,9 +9,11 @@ process takes it, and says it to the servers as a forwarder with no batches.
 3. It is deleted only by a process that has such a stream, which is the witness from then on.
 """
 
+import asyncio
 import contextlib
 import os
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -73,12 +75,24 @@ async def repeat(spools: Path, link_config: LinkConfig) -> None:
         await _tell(path, link_config)
 
 
+async def stand_witness(root: Path, link_config_of: Callable[[str], LinkConfig]) -> None:
+    """For a process with no stream at all. It keeps the latest note before the servers until that expires."""
+    with contextlib.suppress(OSError):
+        if path := max(root.glob(f"{_PREFIX}*"), key=lambda each: each.lstat().st_mtime, default=None):
+            async with asyncio.timeout(path.lstat().st_mtime + TOLD_WITHIN_S - time.time()):
+                await _tell(path, link_config_of(_cluster_of(path)), stays=True)
+
+
 def clusters_in(root: Path) -> set[str]:
     """Those that have a note, given the folder that holds every cluster's spools."""
-    return {path.name.removeprefix(_PREFIX).removesuffix(_UNTOLD) for path in root.glob(f"{_PREFIX}*")}
+    return set(map(_cluster_of, root.glob(f"{_PREFIX}*")))
 
 
-async def _tell(path: Path, link_config: LinkConfig) -> bytes | None:
+def _cluster_of(path: Path) -> str:
+    return path.name.removeprefix(_PREFIX).removesuffix(_UNTOLD)
+
+
+async def _tell(path: Path, link_config: LinkConfig, *, stays: bool = False) -> bytes | None:
     """Return the note, once a server has heard it."""
     try:
         found, stored = path.lstat(), path.read_bytes()
@@ -94,7 +108,7 @@ async def _tell(path: Path, link_config: LinkConfig) -> bytes | None:
             ack_signature=answered.signature,
         )
         link = Link(link_config, spool, _Deaf(), link_config.clock.monotonic_us(), Sender.FORWARDER)
-        link.same_clock = False
+        link.same_clock, link.stays = False, stays
         await link.run()
     return stored
 
