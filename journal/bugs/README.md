@@ -141,6 +141,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A gauge made an unmeasured cluster pass for measured](gauge-vouches-for-a-cluster.md)
 - [analyze read a German sheet a thousand times too large](german-sheet-misread.md)
 - [`give-up` crashed on a cluster with 120 experiments](give-up-crashes-on-a-full-cluster.md)
+- [`give-up` never finished if a page of tallies was lost](give-up-races-a-live-owner.md)
 - [A good backup was replaced by a bad one](good-backup-replaced.md)
 - [A Granian worker that never stopped](granian-lost-sigterm.md)
 - [Accepted experiments made grants that every node rejected](grants-that-no-node-accepts.md)

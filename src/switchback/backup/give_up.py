@@ -3,7 +3,8 @@
     Lost                            What follows
     a step before the checkpoint    It counts as expired. Its blocks keep their seals.
     a chapter, or a link of seals   The chain is joined again (see `relinking` and `lost_chapters`).
-    anything that an owner needs    The shard gets a new checkpoint, and unsealed blocks are lost.
+    a page of a block's tallies     That block is lost, to the end of its pair. Its owner goes on meanwhile.
+    anything else an owner needs    The shard gets a new checkpoint, and unsealed blocks are lost.
 
 Those blocks held acknowledged rows that are gone, and dedupe marks that say which. So they never seal, and
 a batch that comes again can only be late. One transaction changes a cluster's heads, its experiments and the
@@ -13,7 +14,7 @@ retention together, and fences its owners. If the experiments are too many for t
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from operator import attrgetter
 
@@ -38,6 +39,7 @@ from switchback.ledger import lost
 from switchback.ledger.ledger import Ledger
 from switchback.ledger.records import Step
 from switchback.ledger.shards import cluster_of
+from switchback.log.archive import read_every_page, tally_pages
 from switchback.log.chain import (
     HEADS,
     Chapter,
@@ -50,7 +52,7 @@ from switchback.log.chain import (
 )
 from switchback.log.lanes import chapter_lane
 from switchback.log.parts import needs_parts, parts_in, put_whole
-from switchback.log.reach import LostLinkError, leaves, read_archive
+from switchback.log.reach import LostLinkError, archive_of, leaves, pointers_of
 from switchback.log.retention import RETENTION
 from switchback.metadata import audit_trail
 from switchback.metadata.store import Outcome
@@ -154,24 +156,44 @@ async def _read(target: Servers, packs: AllPacks, heads: list[str]) -> tuple[Out
 async def _find(packs: AllPacks, snapshot: Snapshot) -> dict[str, set[Ref]]:
     """By shard."""
     found, expiry = {}, expiry_of(snapshot)
+    records = {record.name: record for record in histories_of(snapshot)}
     for shard, head in heads_of(snapshot).items():
         packs.lost = set()
         await _can_go_on(packs, head)
+        settled = {  # The owner has yet to hear that their blocks are lost.
+            ref
+            for (name, block), refs in (await _lost_tallies(packs, head)).items()
+            if name in records and records[name].is_lost(cluster_of(shard), block)
+            for ref in refs
+        }
         async for refs in leaves(packs, head, Head(), expiry):
             packs.lost.update(ref for ref in refs if not packs.holders(ref))
-        if packs.lost:
-            found[shard] = packs.lost
+        if unsettled := packs.lost - settled:
+            found[shard] = unsettled
     return found
 
 
 async def _can_go_on(packs: AllPacks, head: Head) -> bool:
     with contextlib.suppress(LostLinkError):
         await read_tail(packs, head)
-        await read_archive(packs, head)
+        await read_every_page(packs, *await archive_of(packs, head))
         if head.parts:
             await read_seal_parts(packs, head.parts)
         return True
     return False
+
+
+async def _lost_tallies(packs: AllPacks, head: Head) -> dict[tuple[str, int], set[Ref]]:
+    """By experiment and open block, the segments of its archived tallies that are lost."""
+    found = {}
+    with contextlib.suppress(LostLinkError):
+        for place, pointer in (await pointers_of(packs, head))[1].items():
+            before, packs.lost = packs.lost, set()
+            with contextlib.suppress(LostLinkError):
+                async for _ in tally_pages(packs, pointer):
+                    pass
+            found[place], packs.lost = packs.lost, before | packs.lost
+    return {place: refs for place, refs in found.items() if refs}
 
 
 class _Cluster:
@@ -245,6 +267,9 @@ class _Cluster:
         ledger = None if name in stuck else await LogWriter(name, old_heads[name], 0).load(self._packs)
         now_us = await self._target.now_us()
         after = [self._with_gaps(record, ledger, bool(stuck), now_us) for record in before]
+        for old in () if stuck else old_heads.values():
+            places = await _lost_tallies(self._packs, old)
+            after = [self._without_blocks(record, places, now_us) for record in after]
         for shard in stuck:
             state = await self._state(shard, old_heads, heads[name].reports, after, now_us)
             (ref,) = await put_whole(partial(self._packs.put, "raw", group=group), [state])
@@ -278,17 +303,27 @@ class _Cluster:
         )
         settled = spans.union(((block, block + 1) for block in sealed), record.lost_in(self._name))
         for first, end in spans.minus(scheduled, settled):
-            gap = Gap(
-                cause="lost_segment",
-                first_blocks={self._name: first},
-                end_block=end,
-                created_us=now_us,
-                author=self._by,
-            )
-            record = replace(record, gaps=(*record.gaps, gap))
+            record = self._with_gap(record, first, end, now_us)
         if is_stuck:
             return with_gap(record, {self._name: first_unsealed}, "lost_segment", now_us, self._by)
         return record
+
+    def _without_blocks(
+        self, record: ExperimentRecord, places: Iterable[tuple[str, int]], now_us: int
+    ) -> ExperimentRecord:
+        """They cannot seal, and nor can any later one. So this needs no head to stand still."""
+        blocks = (block for name, block in places if name == record.name)
+        gone = spans.union((block, block + 2 - block % 2) for block in blocks)
+        for first, end in spans.minus(gone, record.lost_in(self._name)):
+            record = self._with_gap(record, first, end, now_us)
+        return record
+
+    def _with_gap(self, record: ExperimentRecord, first: int, end: int, now_us: int) -> ExperimentRecord:
+        firsts = {self._name: first}
+        gap = Gap(
+            cause="lost_segment", first_blocks=firsts, end_block=end, created_us=now_us, author=self._by
+        )
+        return replace(record, gaps=(*record.gaps, gap))
 
     async def _with_chapter_ended(
         self, relinker: Relinker, head: Head, group: PackGroup, now_us: int

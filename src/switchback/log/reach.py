@@ -6,7 +6,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from switchback.errors import UnavailableError
-from switchback.ledger.records import AnswersArchived, MarksArchived, Step, TallyArchived, TallyRecalled
+from switchback.ledger.records import AnswersArchived, Lost, MarksArchived, Step, TallyArchived, TallyRecalled
 from switchback.log.archive import read_every_page, tally_pages
 from switchback.log.chain import (
     CHAPTER_SEGMENTS,
@@ -87,19 +87,19 @@ async def tail_past_lost_chapter(store: SegmentStore, head: Head) -> list[tuple[
 
 
 async def read_archive(store: SegmentStore, head: Head, known: Archive = (None, None)) -> None:
-    archive, tallies = await _pointers_of(store, head)
+    archive, tallies = await pointers_of(store, head)
     await read_every_page(store, *archive, *known)
-    for pointer in tallies:
+    for pointer in tallies.values():
         async for _ in tally_pages(store, pointer):
             pass
 
 
 async def archive_of(store: SegmentStore, head: Head) -> Archive:
-    return (await _pointers_of(store, head))[0]
+    return (await pointers_of(store, head))[0]
 
 
-async def _pointers_of(store: SegmentStore, head: Head) -> tuple[Archive, list[bytes]]:
-    """The second are those of open blocks."""
+async def pointers_of(store: SegmentStore, head: Head) -> tuple[Archive, dict[tuple[str, int], bytes]]:
+    """The second are those of open blocks, by experiment and block."""
     # In the order of a replay, which then meets the same lost link.
     tail = await tail_past_lost_chapter(store, head) or await read_tail(store, head)
     state = (await read_ledger(store, "", head.checkpoint)).state
@@ -115,4 +115,7 @@ async def _pointers_of(store: SegmentStore, head: Head) -> tuple[Archive, list[b
                 tallies[record.experiment, record.block] = record.page
             elif isinstance(record, TallyRecalled):
                 tallies.pop((record.experiment, record.block), None)
-    return (marks, answers), list(tallies.values())
+            elif isinstance(record, Lost):
+                for block in range(record.first_block, record.end_block):
+                    tallies.pop((record.experiment, block), None)
+    return (marks, answers), tallies

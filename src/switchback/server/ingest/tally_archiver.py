@@ -43,6 +43,8 @@ class TallyArchiver:
         self._errands = errands
         self._storing: Errand[list[tuple[Tally, TallyArchived]]] | None = None
         self._reading: Errand[dict[bytes, bytes]] | None = None
+        self._wanted: set[bytes] = set()
+        """The pointers that it is reading."""
         self._read: dict[bytes, bytes] = {}
         """All that the archive has of some blocks, by their pointers."""
 
@@ -75,6 +77,9 @@ class TallyArchiver:
         if self._reading and (read := self._reading.result):
             self._reading, self._read = None, read
         away = {each.plan.place: each.archived for each in state.tallies if each.packed or each.archived}
+        if self._reading and not self._wanted.issubset(away.values()):  # A lost page has been given up.
+            drop(self._reading)
+            self._reading = None
         stuck, wanted, summaries = set[str](), dict[bytes, BlockPlan](), 0
         for plan, passed_on in ready:
             page = away.get(plan.place)
@@ -89,6 +94,7 @@ class TallyArchiver:
                 if len(wanted) >= limits.STEP_SEALS or summaries >= limits.OPEN_SUMMARIES:
                     break
         if wanted and self._reading is None:
+            self._wanted = set(wanted)
             self._reading = self._errands.add(Errand(_TALLIES, lambda s: _read(wanted, s), urgent=True))
 
 
