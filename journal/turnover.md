@@ -28,6 +28,8 @@ So the washout must cover two, and the time to settle five. The advice is twice 
 
 The fix cannot do without two fields. `CacheState.turnover` carries the measurement, and the check's JSON shows it. `GrantedRun.waits_us` tells the agent the file's two times.
 
+The first measure took in the time before a cache's traffic began, so it overstated the turnover for ten seconds, and could refuse a sound file. It now starts at the first eviction.
+
 ## The recipe as printed
 
 Three Valkeys got the same 8,000 lookups a second. The agent flipped one, and the others stayed on LRU and on LFU. The times were set from the turnover, as the manual says.

@@ -75,6 +75,16 @@ def test_the_turnover_is_the_time_to_take_in_as_many_keys_as_are_held(contents, 
     assert Watched(contents).run(60, **per_s).turnover_s == pytest.approx(turnover_s)
 
 
+@pytest.mark.parametrize(("busy_s", "turnover_s"), [(1, None), (3, None), (4, 1), (12, 1)])
+def test_the_time_before_its_traffic_began_does_not_count(busy_s, turnover_s):
+    assert Watched().run(30).run(busy_s, evicted=1000).turnover_s == turnover_s
+
+
+def test_one_eviction_gives_no_turnover_and_rare_ones_do():
+    cache = Watched().run(5).run(1, evicted=100).run(99)
+    assert cache.turnover_s is None and cache.run(1, evicted=100).turnover_s == 1000
+
+
 def test_it_follows_the_traffic_and_outlives_a_reset_of_the_counts_in_bounded_memory():
     cache = Watched().run(500, evicted=500).run(60, evicted=50)
     assert cache.turnover_s == pytest.approx(20)
@@ -195,8 +205,9 @@ def test_every_command_refuses_times_that_a_real_cache_does_not_allow(rig):
 
     add_until_it_evicts()
     Agent(rig, "--cluster", "a", "--name", "v", "--valkey", cache.url, "--hits", "x")
-    cache.await_readings(2)
-    add_until_it_evicts()
+    for _ in range(2):
+        cache.await_readings(2)
+        add_until_it_evicts()
 
     def run(*words, washout):
         (file := rig.folder / "e.toml").write_text(

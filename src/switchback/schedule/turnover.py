@@ -46,7 +46,7 @@ def changed_by(experiment: Experiment, caches: Iterable[CacheTurnover]) -> Itera
 
 def describe(cache: CacheTurnover) -> str:
     if (time_us := cache.turnover.time_us) is None:
-        return f"{cache.cache} of {cache.cluster} has not been seen to evict"
+        return f"{cache.cache} of {cache.cluster} has not been seen to go on evicting"
     return f"{cache.cache} of {cache.cluster} turns its keys over in {_text(_rounded_up(time_us))}"
 
 

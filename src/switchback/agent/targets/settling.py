@@ -28,6 +28,8 @@ EXPLAINED = (
 )
 _SHORTEST_WINDOW_US, _LONGEST_WINDOW_US = 10 * SECOND_US, 86_400 * SECOND_US
 """The turnover is measured over the latest `WASHOUT_TURNOVERS`, within these."""
+_FIRST_WINDOW_US = 3 * SECOND_US
+"""From its first eviction, before which it tells none."""
 _NEVER_US = 3650 * _LONGEST_WINDOW_US
 _MARKS = 20
 """About so many are kept in a window."""
@@ -63,6 +65,8 @@ class Settling:
         self._last: Reading | None = None
         self._now = self._flip = _Mark(0)
         self._window: deque[_Mark] = deque()
+        self._evicted_us: int | None = None
+        """The last reading that showed an eviction."""
         self._most_held = 0
         self._is_refilling = False
 
@@ -77,6 +81,10 @@ class Settling:
             self._now = self._now._replace(at_us=now_us)
         if not last or _shaping(last) != _shaping(reading):
             self._flip = self._now
+        if self._now.evicted > evicted:
+            if not self._evicts:  # The time in which it was idle, or filled up, says nothing of its turnover.
+                self._window.clear()
+            self._evicted_us = now_us
         self._move_window()
         self._most_held = max(contents.held, self._most_held if self._evicts else 0)
         has_lost_keys = self._is_refilling or self._now.evicted > evicted
@@ -87,9 +95,9 @@ class Settling:
         """None for a target that is no cache."""
         if not (self._last and (contents := self._last.contents)):
             return None
-        if not self._evicts:
-            return Turnover(contents.shaped_by)
         first = self._window[0]
+        if self._now.evicted == first.evicted or self._now.at_us - first.at_us < _FIRST_WINDOW_US:
+            return Turnover(contents.shaped_by)
         turnovers = max(self._now.turnovers_since(first), 1 / max(contents.held, 1))
         return Turnover(
             contents.shaped_by, min(round((self._now.at_us - first.at_us) / turnovers), _NEVER_US)
@@ -121,7 +129,7 @@ class Settling:
 
     @property
     def _evicts(self) -> bool:
-        return self._now.evicted > self._window[0].evicted
+        return self._evicted_us is not None and self._evicted_us >= self._window[0].at_us
 
     def _move_window(self) -> None:
         if not self._window or self._fills_window(self._window[-1], 1 / _MARKS):
