@@ -29,6 +29,7 @@ So the washout must cover two, and the time to settle five. The advice is twice 
 The fix cannot do without two fields. `CacheState.turnover` carries the measurement, and the check's JSON shows it. `GrantedRun.waits_us` tells the agent the file's two times.
 
 The first measure took in the time before a cache's traffic began, so it overstated the turnover for ten seconds, and could refuse a sound file. It now starts at the first eviction.
+And an idle cache whose operator had shrunk it once waited for ever. One that takes in no new keys now waits for nothing.
 
 ## The recipe as printed
 

@@ -127,6 +127,11 @@ def test_nor_does_an_experiment_on_a_setting_that_keeps_the_same_keys():
     assert Watched(arms=arms).run(200, evicted=1).vouched_s() == [(0, 99)]
 
 
+def test_nor_does_a_cache_that_has_been_shrunk_and_takes_in_no_keys():
+    cache = Watched().run(50).run(2, held=-200, evicted=200).run(60).run(1, held=-1, evicted=1).run(87)
+    assert cache.turnover_s is None and cache.vouched_s() == [(0, 99)]
+
+
 def test_a_full_cache_waits_between_its_evictions_too():
     assert Watched().run(50, evicted=1).run(150).vouched_s() == []
 

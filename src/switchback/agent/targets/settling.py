@@ -6,7 +6,8 @@ schedule/turnover.py says how many turnovers a flip needs. Here they are counted
 2. One that replaces an expired key counts only if most keys expire, and no faster than their mean time to
    live allows. Otherwise a few short-lived keys could pass for the rest.
 3. An arm shapes the keys only by evicting. So nothing is waited for unless the cache has evicted since the
-   flip, is full and evicts now and then, or has yet to fill up again after an eviction.
+   flip, is full and evicts now and then, or has yet to fill up again after an eviction. Nor is it if the
+   cache takes in no new keys, since it then stays as it is.
 4. After the washout, a cache that has not had its turnovers is not vouched for, until it has.
 5. An earlier agent may just have flipped it, so the first reading counts as a flip.
 """
@@ -40,6 +41,7 @@ class _Mark(NamedTuple):
 
     at_us: int
     evicted: int = 0
+    added: int = 0
     by_room: float = 0
     by_expiry: float = 0
     most_by_expiry: float = 0
@@ -54,6 +56,7 @@ class _Mark(NamedTuple):
         return _Mark(
             at_us,
             self.evicted + evicted,
+            self.added + max(0, now.held - before.held + evicted + now.expired - before.expired),
             self.by_room + (now.held - before.held + evicted) / held,
             self.by_expiry + (now.expired - before.expired) / held,
             self.most_by_expiry + lives,
@@ -96,7 +99,8 @@ class Settling:
         if not (self._last and (contents := self._last.contents)):
             return None
         first = self._window[0]
-        if self._now.evicted == first.evicted or self._now.at_us - first.at_us < _FIRST_WINDOW_US:
+        goes_on = self._now.evicted > first.evicted and self._takes_in_keys
+        if not goes_on or self._now.at_us - first.at_us < _FIRST_WINDOW_US:
             return Turnover(contents.shaped_by)
         turnovers = max(self._now.turnovers_since(first), 1 / max(contents.held, 1))
         return Turnover(
@@ -119,7 +123,12 @@ class Settling:
 
     def _is_shaped(self, contents: Contents) -> bool:
         has_evicted = self._now.evicted > self._flip.evicted
-        return has_evicted or (contents.is_full and self._evicts) or self._is_refilling
+        is_short_of_room = has_evicted or (contents.is_full and self._evicts) or self._is_refilling
+        return is_short_of_room and self._takes_in_keys
+
+    @property
+    def _takes_in_keys(self) -> bool:
+        return self._now.added > self._window[0].added
 
     def _lacks_turnovers(self, run: GrantedRun, in_block_us: int) -> bool:
         washout_us, settles_us = run.waits_us
