@@ -55,7 +55,6 @@ def test_a_cache_that_differs_from_control_is_named_and_not_touched(rig, policy)
     until(lambda: rig.troubles() == {"v": "differs_from_control"})
     assert "maxmemory is '209715200', and not '4mb'" in rig.cli("status").stdout
     assert "cmdstat_config|set" not in cache.client.info("commandstats")
-    cache.client.flushall()  # Or it would evict, and then wait for ever for its keys to turn over.
     cache.client.config_set("maxmemory-policy", LRU, "maxmemory", "4mb")
     until(lambda: cache.policy() == LFU and not rig.troubles())
     cache.await_readings(5)
