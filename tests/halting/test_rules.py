@@ -75,7 +75,11 @@ def test_traffic_that_vanishes_in_every_treated_block_is_harm():
     ("metric", "rate", "changes"),
     [
         (PLAIN, lambda arm, *_: 0.72 if arm else 0.01, {"auto_halt": False}),
-        (Metric("lower", margin=0.8, halt_above=0.9), lambda arm, *_: 0.72 if arm else 0.01, {}),
+        (
+            Metric("lower", margin=0.8, halt_above=0.9, unit="failures"),
+            lambda arm, *_: 0.72 if arm else 0.01,
+            {},
+        ),
         (PLAIN, lambda arm, *_: 18 if arm else 10, {}),
         (PLAIN, lambda arm, *_: 5 if arm else -5, {}),
         (PLAIN, lambda _, block, cluster: 1 if cluster and block < 5 else 0.01, {}),

@@ -265,7 +265,7 @@ def test_a_harm_like_two_that_were_dismissed_does_not_stand_in_the_way(last, sta
     ("metric", "mean", "changes"),
     [
         (PLAIN, from_second(600), {"auto_halt": False, "metrics": {"x": Metric("lower", halt_above=0.9)}}),
-        (Metric("lower", margin=0.8, halt_above=0.9), from_second(600), {}),
+        (Metric("lower", margin=0.8, halt_above=0.9, unit="failures"), from_second(600), {}),
         (LIMITED, incident(600, 610, 1), {}),
         (PLAIN, from_second(600, 10, 18), {}),
         (PLAIN, from_second(600, -5, 5), {}),

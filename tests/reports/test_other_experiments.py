@@ -9,6 +9,7 @@ from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
 from switchback.api.credentials import token_hash
+from switchback.errors import UnavailableError
 from switchback.server.catalog.credentials import Credential
 from switchback.server.http import base, blocks, findings, pages
 from switchback.server.http.questions import Question
@@ -40,12 +41,12 @@ async def test_a_route_passes_on_the_neighbours(path, clusters, hidden):
     )
     access = SimpleNamespace(credentials=dict(enumerate([caller, *no_readers])))
     catalog = SimpleNamespace(records=records, record_of=records.get, access=access)
-    reader = SimpleNamespace(analyze=AsyncMock(side_effect=InterruptedError))
+    reader = SimpleNamespace(analyze=AsyncMock(side_effect=UnavailableError))
     (route,) = (each for each in ROUTES[path](catalog, reader) if getattr(each, "path", "").endswith(path))
     request = make_mocked_request(route.method, "/", match_info={"name": "e"})
     request[base._CALLER] = caller
     request.read = AsyncMock(return_value=msgspec.json.encode(Question.of("verdict", records["e"])))
-    with pytest.raises(InterruptedError):
+    with pytest.raises(UnavailableError):
         await route.handler(request)
     ours, _, others, unnamed = reader.analyze.call_args.args
     assert (ours.name, [each.name for each in others], unnamed) == ("e", ["f", "shared"], hidden)

@@ -384,7 +384,7 @@ def test_the_format_is_raised_when_a_summary_comes_to_hold_something_else():
             builder.add(each, each.digest())
             lines.append(Line.of(each))
     stored = blake3(msgspec.msgpack.encode((builder.build(), lines))).hexdigest(8)
-    assert (SUMMARIES, stored) == ("summaries/5.13", "c7e66de6e2884a7f")
+    assert (SUMMARIES, stored) == ("summaries/5.14", "0cc4dfd8d609394b")
 
 
 async def test_a_shard_with_no_seals_is_passed_too(meta, store, a):
