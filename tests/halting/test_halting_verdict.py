@@ -1,6 +1,7 @@
 """A verdict against treatment halts it with nobody asking, and stays what it was."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -137,6 +138,17 @@ async def test_a_crash_of_the_analysis_is_urgent_news_once_and_the_loss_halts_wh
     assert concern.urgent and "analysis failed" in concern.text and "switchback halt" in concern.text
     await rig.look()
     assert rig.record.halting_verdict.verdict == "worse"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It passes for a verdict that is on its way.")
+async def test_a_loss_that_no_server_has_the_memory_to_analyze_is_urgent_news(monkeypatch):
+    rig = await Rig(PLAN, 1.7).begin()
+    monkeypatch.setattr(
+        rig, "_analysis", AsyncMock(side_effect=UnavailableError("Give one server more memory."))
+    )
+    told = await rig.look()
+    brief = (await Briefs(rig, lambda _: told).of([rig.record], 600)).get(PLAN.name, (None, ""))
+    assert concerns.of_verdict(Summary.of(rig.record, rig.world.now_us), "running", *brief[:2]).urgent
 
 
 async def test_a_verdict_on_arms_that_an_edit_has_replaced_halts_nothing():
