@@ -36,4 +36,4 @@ outgrew a segment. A shard that is far behind now gives overdue blocks their row
 - A healthy cluster packs nothing. Each step makes a few more passes over its open blocks.
 - Pages are never deleted. A block that waited beyond the room leaves about one more copy of its seal, and one for each later sweep through it.
 - Each open block still keeps its plan, its counts and a pointer, which is a few hundred bytes.
-- If a page is lost for good, `give-up` names that block as lost, to the end of its pair.
+- If a page is lost for good, only its experiment waits, and `give-up` names that block as lost, to the end of its pair.

@@ -18,6 +18,7 @@ from tests.relay.machine import told
 from tests.waiting import until
 
 HIDDEN = "import switchback.node.spool.boot as boot; boot.boot_id = str\n"
+BLIND = "An adopter that cannot see the boot's id takes a spool that has it for one of an earlier boot."
 
 
 def open_to(path, bits=0o2770):
@@ -75,10 +76,19 @@ def hidden(monkeypatch):
     boot.this_boot.cache_clear()
 
 
-def test_with_no_boot_id_a_kill_loses_nothing_and_is_a_death(platform):
-    clocks = "boot._booted_ns = lambda: 1_700_000_000 * 10**9\n"
-    run(HIDDEN + clocks + KILLED, returncode=-signal.SIGKILL)
-    run(HIDDEN + clocks + "switchback.connect('cache-01').wait_ready(90)")
+@pytest.mark.parametrize(
+    ("killed", "adopter"),
+    [
+        (HIDDEN, HIDDEN),
+        (HIDDEN, ""),
+        pytest.param("", HIDDEN, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=BLIND)),
+    ],
+    ids=["from both", "from the killed one", "from its adopter"],
+)
+def test_with_no_boot_id_a_kill_loses_nothing_and_is_a_death(platform, killed, adopter):
+    clocks = "import switchback.node.spool.boot as boot; boot._booted_ns = lambda: 1_700_000_000 * 10**9\n"
+    run(killed + clocks + KILLED, returncode=-signal.SIGKILL)
+    run(adopter + clocks + "switchback.connect('cache-01').wait_ready(90)")
     assert platform.values() == list(range(15)) and len(told(platform, "deaths")) == 1
 
 

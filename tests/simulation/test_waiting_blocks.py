@@ -7,9 +7,9 @@ import pytest
 
 from switchback.clock import SECOND_US
 from switchback.ledger.packed_tallies import summaries_in
-from switchback.ledger.records import TallyArchived, TallyPacked
+from switchback.ledger.records import Lost, TallyArchived, TallyPacked
 from switchback.log import archive, chain
-from switchback.log.reach import read_archive
+from switchback.log.reach import LostLinkError, read_archive
 from switchback.segments.expiry import Expiry
 from switchback.server.ingest import limits, step
 from tests.server.clients import CLUSTER, started
@@ -131,3 +131,29 @@ async def test_a_backup_reaches_every_archived_tally(applied, monkeypatch, chapt
     pages = {each.archived for each in shard.ledger.state.tallies if each.archived}
     await read_archive(Noting(), shard.log.head)
     assert len(pages) > 40 and pages <= read
+
+
+@simulated
+async def test_a_lost_page_holds_up_one_experiment_until_its_block_is_given_up(applied, monkeypatch):
+    async def pages(store, pointer, readable=archive.tally_pages):
+        async for page in readable(store, pointer):
+            if lost in (pointer, page.previous):
+                raise LostLinkError("no server can read it")
+            yield page
+
+    def still_open():
+        return [plan.place for plan in shards(world)[0].ledger.state.open_plans()]
+
+    monkeypatch.setattr(limits, "STEP_SEALS", 4)
+    world, (away, *_) = await running(blocks=50)
+    away.process.pause()
+    await asyncio.sleep(70)
+    tally = [each for each in shards(world)[0].ledger.state.tallies if each.archived][10]
+    lost, (name, block) = tally.archived, tally.plan.place
+    monkeypatch.setattr(archive, "tally_pages", pages)
+    away.process.resume()
+    await asyncio.sleep(40)
+    assert still_open() == [(name, each) for each in range(block, 50)]
+    monkeypatch.setattr("switchback.ledger.lost.records_due", lambda *_: [Lost(name, block, block + 1)])
+    await asyncio.sleep(20)
+    assert still_open() == []

@@ -24,12 +24,15 @@ _log = logging.getLogger("switchback")
 @cache
 def this_boot() -> str:
     """Empty if it cannot be told."""
-    if known := boot_id():
-        return known
-    if (booted_ns := _booted_ns()) >= _SET_CLOCK_NS:
-        return f"{place() or socket.gethostname()} {booted_ns // _STEP_NS}"
-    _log.warning("The boot's id is hidden and the clock is not set, so a crash will lose its last rows.")
-    return ""
+    if not (name := boot_id() or dated_boot()):
+        _log.warning("The boot's id is hidden and the clock is not set, so a crash will lose its last rows.")
+    return name
+
+
+def dated_boot() -> str:
+    """What a process that cannot see the id calls this boot."""
+    booted_ns = _booted_ns()
+    return f"{place() or socket.gethostname()} {booted_ns // _STEP_NS}" if booted_ns >= _SET_CLOCK_NS else ""
 
 
 def _booted_ns() -> int:

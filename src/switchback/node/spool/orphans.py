@@ -15,10 +15,9 @@ from switchback.config import install_key
 from switchback.node.link.config import LinkConfig
 from switchback.node.spool import last_answer
 from switchback.node.spool.adoption import Orphan
-from switchback.node.spool.boot import this_boot
 from switchback.node.spool.folder import DiskFolder, Folder, MemoryFolder, bytes_under
 from switchback.node.spool.private import make_private
-from switchback.node.spool.proof import MARKER, Proof, is_local, leave_marker, proof_of_death
+from switchback.node.spool.proof import MARKER, Proof, boot_for, is_local, leave_marker, proof_of_death
 from switchback.node.spool.records import NewerFormatError
 from switchback.node.spool.usage import BLOCK_BYTES, Usage
 
@@ -159,7 +158,7 @@ class _Search:
         name = folder.path.name
         try:
             changed_s = folder.changed_s()
-            orphan = Orphan(self._link_config, folder, name[-32:], this_boot(), proof_of_death(folder))
+            orphan = Orphan(self._link_config, folder, name[-32:], boot_for(folder), proof_of_death(folder))
             delivered = await orphan.finish()
             spool = orphan.spool
             self.whole_spools += delivered and not (spool.late or spool.dropped or spool.progress.lost)

@@ -10,7 +10,7 @@ from enum import Enum, auto
 from pathlib import Path
 from typing import NamedTuple
 
-from switchback.node.spool.boot import this_boot
+from switchback.node.spool.boot import dated_boot, this_boot
 from switchback.node.spool.folder import DiskFolder
 from switchback.node.spool.hardware import hardware_id, read_or_empty, short_digest
 
@@ -37,7 +37,7 @@ class _Home(NamedTuple):
 
 
 def leave_marker(folder: DiskFolder) -> None:
-    folder.append("-".join(("home", *_home(folder))), b"")
+    folder.append("-".join(("home", *_home(folder, this_boot()))), b"")
 
 
 def proof_of_death(folder: DiskFolder) -> Proof:
@@ -49,13 +49,19 @@ def proof_of_death(folder: DiskFolder) -> Proof:
         return Proof.NONE if mapped else Proof.DIED_IF_SAME_BOOT
     if any(str(folder.path.resolve()) not in line for line in mapped):
         return Proof.NONE  # Its process lives in another folder, so this is a copy, whatever its inode.
-    then, now = _Home(*marker.groups()), _home(folder)
+    then, now = _Home(*marker.groups()), _home(folder, boot_for(folder))
     if not now.boot or then.inode != now.inode:
         return Proof.NONE
     if then.boot == now.boot:
         return Proof.DIED if then.device == now.device else Proof.NONE
     is_same_machine = then.hardware == now.hardware and (now.hardware or is_local(folder))
     return Proof.REBOOTED if is_same_machine else Proof.NONE
+
+
+def boot_for(folder: DiskFolder) -> str:
+    """This boot, as the folder's process would have named it."""
+    dated, markers = dated_boot(), filter(None, map(MARKER.fullmatch, folder.names()))
+    return dated if dated and any(each[1] == short_digest(dated) for each in markers) else this_boot()
 
 
 def is_local(folder: DiskFolder) -> bool:
@@ -67,6 +73,6 @@ def is_local(folder: DiskFolder) -> bool:
     return bool(kind and kind[1] in _LOCAL_FILE_SYSTEMS)
 
 
-def _home(folder: DiskFolder) -> _Home:
+def _home(folder: DiskFolder, boot: str) -> _Home:
     found = folder.stat()
-    return _Home(short_digest(this_boot()), short_digest(hardware_id()), str(found.st_dev), str(found.st_ino))
+    return _Home(short_digest(boot), short_digest(hardware_id()), str(found.st_dev), str(found.st_ino))

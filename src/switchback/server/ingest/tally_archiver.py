@@ -4,13 +4,16 @@
 2. When those have over `OPEN_SUMMARIES` in memory, the latest are packed, since they will seal last.
 3. What is packed is stored at once, by an errand.
 4. A block is recalled in the step that closes it, so nothing goes to and fro.
+5. A page that cannot be read holds up only its own experiment, until it can be or its block is given up.
 """
 
 import asyncio
+import logging
 from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from typing import TypeVar
 
+from switchback.errors import UnavailableError
 from switchback.ledger.packed_tallies import merged, summaries_in
 from switchback.ledger.records import TallyArchived, TallyPacked, TallyRecalled
 from switchback.ledger.state import State
@@ -19,11 +22,13 @@ from switchback.log import archive
 from switchback.log.lanes import is_overdue
 from switchback.schedule.plan import BlockPlan
 from switchback.server.ingest import limits
-from switchback.server.ingest.errands import Errand, ErrandList, Stores, drop
+from switchback.server.ingest.errands import RETRY_S, Errand, ErrandList, Stores, drop
 
 T = TypeVar("T")
 _MERGED_AT_ONCE = 16
 _TALLIES = "its archived tallies"
+
+log = logging.getLogger(__name__)
 
 
 def overdue(state: State) -> list[Tally]:
@@ -42,11 +47,9 @@ class TallyArchiver:
         """In the ledger, and not stored yet."""
         self._errands = errands
         self._storing: Errand[list[tuple[Tally, TallyArchived]]] | None = None
-        self._reading: Errand[dict[bytes, bytes]] | None = None
-        self._wanted: set[bytes] = set()
-        """The pointers that it is reading."""
-        self._read: dict[bytes, bytes] = {}
-        """All that the archive has of some blocks, by their pointers."""
+        self._reading: Errand[dict[bytes, bytes | None]] | None = None
+        self._read: dict[bytes, bytes | None] = {}
+        """All that the archive has of some blocks, by their pointers. None if it could not be read."""
 
     def stop(self) -> None:
         drop(self._storing, self._reading)
@@ -77,24 +80,23 @@ class TallyArchiver:
         if self._reading and (read := self._reading.result):
             self._reading, self._read = None, read
         away = {each.plan.place: each.archived for each in state.tallies if each.packed or each.archived}
-        if self._reading and not self._wanted.issubset(away.values()):  # A lost page has been given up.
-            drop(self._reading)
-            self._reading = None
-        stuck, wanted, summaries = set[str](), dict[bytes, BlockPlan](), 0
+        stuck, failing, wanted, summaries = set[str](), set[str](), dict[bytes, BlockPlan](), 0
         for plan, passed_on in ready:
             page = away.get(plan.place)
-            if page and page not in self._read:
+            if (packed := self._read.get(page) if page else b"") is None:
                 stuck.add(plan.experiment)
-            if plan.experiment not in stuck:
-                packed = self._read.pop(page) if page else b""
+            if packed is not None and plan.experiment not in stuck:
+                self._read.pop(page or b"", None)
                 yield plan, passed_on, TallyRecalled(*plan.place, packed) if plan.place in away else None
-            elif page:
+            elif page and plan.experiment not in failing:
                 wanted[page] = plan
+                if packed is None and page in self._read:  # It is tried again, and takes no room.
+                    failing.add(plan.experiment)
+                    continue
                 summaries += plan.summaries()
-                if len(wanted) >= limits.STEP_SEALS or summaries >= limits.OPEN_SUMMARIES:
+                if len(wanted) - len(failing) >= limits.STEP_SEALS or summaries >= limits.OPEN_SUMMARIES:
                     break
         if wanted and self._reading is None:
-            self._wanted = set(wanted)
             self._reading = self._errands.add(Errand(_TALLIES, lambda s: _read(wanted, s), urgent=True))
 
 
@@ -111,13 +113,20 @@ def _store(tallies: list[Tally]) -> Errand[list[tuple[Tally, TallyArchived]]]:
     return Errand(_TALLIES, store)
 
 
-async def _read(plans: dict[bytes, BlockPlan], stores: Stores) -> dict[bytes, bytes]:
-    async def of_block(pointer: bytes) -> bytes:
-        found: list[bytes] = []
-        async for page in archive.tally_pages(stores.segments, pointer):
-            found += page.packed
-            if len(found) > _MERGED_AT_ONCE:
-                found = [merged(plans[pointer], found)]
-        return merged(plans[pointer], found)
+async def _read(plans: dict[bytes, BlockPlan], stores: Stores) -> dict[bytes, bytes | None]:
+    async def of_block(pointer: bytes) -> bytes | None:
+        plan, found = plans[pointer], list[bytes]()
+        try:
+            async for page in archive.tally_pages(stores.segments, pointer):
+                found += page.packed
+                if len(found) > _MERGED_AT_ONCE:
+                    found = [merged(plan, found)]
+        except UnavailableError as error:
+            log.warning("block %d of %s waits for %s: %s", plan.block, plan.experiment, _TALLIES, error)
+            return None
+        return merged(plan, found)
 
-    return dict(zip(plans, await asyncio.gather(*map(of_block, plans)), strict=True))
+    read = await asyncio.gather(*map(of_block, plans))
+    if None in read:
+        await asyncio.sleep(RETRY_S)
+    return dict(zip(plans, read, strict=True))
