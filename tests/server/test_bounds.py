@@ -9,6 +9,7 @@ import pytest
 from switchback.clock import SECOND_US
 from switchback.ledger import roster, sealing
 from switchback.ledger.ledger import Ledger
+from switchback.ledger.sealing import NEWBORN_WAIT_US
 from switchback.log import chain
 from switchback.segments import pack
 from switchback.server.ingest import limits, shard, step
@@ -133,6 +134,19 @@ async def test_reports_that_the_owner_held_back_do_not_renew_the_wait_for_new_no
     await create(world, blocks=20, block_us=SECOND_US, missing_after_us=40 * SECOND_US)
     first, *_, last = await sealed(world, 20)
     assert last.sealed_us - first.sealed_us < 8 * SECOND_US
+
+
+@simulated
+async def test_reports_that_waited_for_the_archive_seal_their_blocks_with_no_further_wait(monkeypatch):
+    world = await started()
+    world.node(CLUSTER)
+    await create(world, blocks=20, block_us=SECOND_US)
+    with monkeypatch.context() as patch:
+        patch.setattr(limits, "MOST_PACKED_BYTES", 0)  # As if the archive took nothing.
+        await asyncio.sleep(40)
+    freed_us = ledger_of(world).state.at_us
+    *_, last = await sealed(world, 20)
+    assert last.sealed_us - freed_us < NEWBORN_WAIT_US
 
 
 @simulated
