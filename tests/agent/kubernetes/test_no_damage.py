@@ -103,8 +103,9 @@ def test_so_is_one_that_read_treatment_when_it_restarted(shop):
     target.read()
     (pod := shop.kubelet.ready(shop.namespace)[0]).process.kill()
     until(lambda: pod.ready and pod.env["POOL"] == "16")
-    pod.port = None
     seen = target._workloads[0]._pods.last_seen
+    until(lambda: any(each.restarts and each.ready for each in seen()))  # Or that news could come late.
+    pod.port = None
     until(lambda: any(each.restarts and not each.ready for each in seen()))
     target.read()
     apply(target, is_control=True, replaces=OURS, pool=8)
