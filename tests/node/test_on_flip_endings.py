@@ -476,3 +476,16 @@ def test_a_neighbour_that_closes_changes_nothing_here(platform):
         with switchback.connect("cache-01", on_flip=lambda *_: None, shared=False) as neighbour:
             assert neighbour.wait_ready(90)
         assert node.flush(90) and (node.begin().arm("eviction"), calls) == ("treatment", ["treatment"])
+
+
+def test_an_idle_child_s_thread_takes_no_signal_that_the_child_has_blocked(platform):
+    platform.pattern = b"\0"
+    program = """
+if not os.fork():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    os.kill(os.getpid(), signal.SIGUSR1)
+    print(signal.sigwait([signal.SIGUSR1]) == signal.SIGUSR1, flush=True)
+    os._exit(0)
+os.wait()
+"""
+    assert run("def apply(arm): pass" + CONNECT + program).stdout == "True\n"

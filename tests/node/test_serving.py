@@ -1,13 +1,16 @@
 """What a process, and a relay, vouch for while series measure them. Block 0 is treatment, for 100 s."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from switchback.clock import Interval, TimeBounds
+from switchback.node.family import Family
 from switchback.node.relayed import protocol
 from switchback.node.serving import ServingReports
 from switchback.node.stamper import FOREVER_US, Choice, GrantState
+from switchback.node.stream import Stream
 from switchback.relay import serving
 from switchback.spans import minus, union
 from switchback.wire.messages import ExperimentGrant, GrantedRun
@@ -43,6 +46,17 @@ def test_a_process_answers_for_all_but_its_start_and_its_closing(applied_s, lost
     reports.review(granted()._replace(applied=APPLIED), applied_s * S, 12 * S)
     reports.review(GrantState(time_bounds=granted().time_bounds), 50 * S, FOREVER_US)
     assert unvouched([reports.report(None, last=True)], 9, 100) == lost
+
+
+def test_a_parent_does_not_vouch_while_a_worker_that_follows_has_no_grant():
+    stream = Mock(grant_state=granted()._replace(applied=APPLIED), _closing=None, _serving=ServingReports(0))
+    stream.spool.origin.born_us, stream._source.family, stream._is_idle = 0, Family(), bool
+    for now_s in range(1, 60):
+        if 20 < now_s <= 30:
+            stream._source.family.unheard_us = now_s * S
+        stream._clock.monotonic_us.return_value = now_s * S
+        Stream._review_serving(stream)
+    assert unvouched([stream._serving.report(None, last=False)], 2, 58) == [(20, 30)]
 
 
 class Client:

@@ -88,21 +88,27 @@ def test_a_relay_does_not_vouch_for_the_time_in_which_it_stood_still(machine, pl
 
 
 PRELOADED = """
-import os, sys, time, switchback
-arms = []
-on_flip = (lambda _, arm, __: arms.append(arm)) if sys.argv[1] == "callback" else None
+import os, signal, sys, time, switchback
+how, arms = sys.argv[1], []
+on_flip = (lambda _, arm, __: arms.append(arm)) if how in ("callback", "daemon", "gevent") else None
 node = switchback.connect("cache-01", on_flip=on_flip, shared=False)
 assert node.wait_ready(90)
-if os.fork():
-    print("forked", flush=True)
-    os.wait()
-elif on_flip:
-    while "treatment" not in arms:
-        time.sleep(0.01)
-    os.write(1, b"the worker has treatment\\n")
-    sys.stdin.read()
-else:
-    sys.stdin.read()
+if how == "twice":
+    switchback.connect("cache-01").begin().arm("eviction")
+elif os.fork():
+    how == "daemon" or os.wait()
+    sys.exit()
+if how == "gevent":
+    import gevent.monkey
+    gevent.monkey.patch_all()
+if how == "using":
+    assert node.wait_ready(90)
+    node.begin().arm("eviction")
+print("forked", flush=True)
+while on_flip and "treatment" not in arms:
+    time.sleep(0.01)
+os.write(1, b"the worker has treatment\\n" * bool(on_flip))
+sys.stdin.read()
 """
 either_way = pytest.mark.parametrize("prefix", [(), WITHOUT_RELAY], ids=["relayed", "direct"])
 
@@ -113,15 +119,19 @@ def preloaded(machine, prefix, how):
 
 
 @either_way
-@pytest.mark.parametrize("is_forked_first", [True, False])
+@pytest.mark.parametrize(
+    ("how", "is_forked_first"), [("callback", True), ("callback", False), ("daemon", True), ("gevent", True)]
+)
 def test_a_worker_that_never_uses_the_node_follows_while_series_measure(
-    machine, platform, prefix, is_forked_first
+    machine, platform, prefix, how, is_forked_first
 ):
     granting, platform.pattern, platform.block_us = platform.grant, b"\0", 1_000_000
     if is_forked_first:
         platform.grant = lambda stream: replace(granting(stream), experiments=())
-    parent = preloaded(machine, prefix, "callback")
+    parent = preloaded(machine, prefix, how)
     assert parent.stdout.readline() == "forked\n"
+    if how == "daemon":
+        parent.wait(90)
     platform.grant, platform.pattern = granting, b"\1"
     platform.announce()
     until(lambda: select([parent.stdout], [], [], 0)[0])
@@ -129,16 +139,24 @@ def test_a_worker_that_never_uses_the_node_follows_while_series_measure(
 
 
 @either_way
-def test_a_parent_that_only_forks_need_not_ask_for_the_arm(machine, platform, prefix):
-    assert preloaded(machine, prefix, "asking").stdout.readline() == "forked\n"
+@pytest.mark.parametrize(("how", "is_excused"), [("using", True), ("twice", True), ("unused", False)])
+def test_a_node_with_no_request_need_not_ask_only_if_another_serves_for_it(
+    machine, platform, prefix, how, is_excused
+):
+    assert preloaded(machine, prefix, how).stdout.readline() == "forked\n"
     if not prefix:
         machine.client().begin()
     past_its_start(platform)
     span = platform.now_us(), platform.now_us() + 500_000
-    assert unvouched(platform, *span) == ()
-    if prefix:  # Its own stream has not asked, so only its idle spans count.
-        parent = next(iter(platform.streams.values()))
-        assert not minus((span,), union(*(each.idle for each in reports(parent))))
+
+    def left_over():
+        found = unvouched(platform, *span)
+        if prefix:  # Its own stream has not asked, so only its idle spans count.
+            first = next(iter(platform.streams.values()))
+            return minus((span,), union(*(each.idle for each in reports(first))))
+        return found
+
+    assert left_over() == (() if is_excused else (span,))
 
 
 def test_a_relay_does_not_vouch_while_one_client_has_not_asked(machine, platform):
@@ -161,3 +179,12 @@ def test_a_client_that_asks_late_was_only_idle(machine, platform):
     assert unvouched(platform, *span) == (span,)
     idle.begin()
     until(lambda: not unvouched(platform, *span))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Go does not say that it has had no request.")
+def test_a_spare_go_replica_costs_its_cluster_nothing(machine, platform):
+    machine.client().begin()
+    machine.client().listen(server="net/http")
+    past_its_start(platform)
+    span = platform.now_us(), platform.now_us() + 500_000
+    assert not unvouched(platform, *span)

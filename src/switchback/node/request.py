@@ -16,6 +16,7 @@ import msgspec
 
 from switchback.clock import MONOTONIC_CLOCK_ID, Clock, SystemClock
 from switchback.node._request import Request, RequestSourceBase, StampSetBase
+from switchback.node.family import Family
 from switchback.node.open_requests import OpenRequests, Words
 from switchback.node.spool.page import Shape
 from switchback.node.spool.recorder import RowSink
@@ -213,6 +214,7 @@ class RequestSource(RequestSourceBase):
 
     def __init__(self, clock: Clock, *, is_cache: bool = False) -> None:
         self.open_requests = OpenRequests()
+        self.family = Family()
         self._has_read_token = mmap.mmap(-1, 1) if is_cache else bytearray(1)
         """A cache shares this with its forks, since a parent or a spare worker never replies."""
         is_system = getattr(type(clock), "monotonic_us", None) is SystemClock.monotonic_us
@@ -225,8 +227,9 @@ class RequestSource(RequestSourceBase):
     def note_asked(self, experiments: Iterable[str]) -> None:
         """A stream finds these in its pin, but a forked child may end before it looks again."""
 
-    def note_series(self, are_measuring: bool) -> None:
-        """Whether series measure any experiment of its grant."""
+    def is_known_idle(self) -> bool:
+        """For a node that has begun no request: whether that shows that it serves none."""
+        return self.has_middleware
 
     def sends_tokens(self) -> bool:
         return bool(self._has_read_token[0]) and not self.has_middleware

@@ -59,6 +59,8 @@ class Reporter(Protocol):
     """A stream, or the client of a relay."""
 
     is_unused: bool
+    has_begun: bool
+    """A request, since its last fork."""
     parent_watch: ParentWatch | None
     pending_children: PendingChildren
     ties: list[Tie]

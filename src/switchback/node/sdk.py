@@ -5,8 +5,8 @@ import asyncio
 import contextlib
 import inspect
 import logging
-import mmap
 import os
+import signal
 import time
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from functools import partial
@@ -18,7 +18,7 @@ import msgspec
 from switchback.clock import SECOND_US, Clock, Interval, SystemClock
 from switchback.config import ClientConfig, load_config, token_reader
 from switchback.errors import InputError
-from switchback.node import letting_go
+from switchback.node import letting_go, unpatched
 from switchback.node._request import StampSetBase
 from switchback.node.child import Child
 from switchback.node.exit_status import is_death, is_unwinding
@@ -30,6 +30,7 @@ from switchback.node.process import is_bound_to_exec, is_forked_worker, process
 from switchback.node.request import RequestSource, StampSet
 from switchback.node.running import NodeOptions, Running, RunningStream
 from switchback.node.runtime import OnFlip
+from switchback.node.serving import START_US
 from switchback.node.spool.orphans import spool_root
 from switchback.node.spool.recorder import RowSink
 from switchback.node.spool.spool import DEFAULT_SPOOL_BYTES, MIN_SPOOL_BYTES
@@ -133,10 +134,8 @@ class Node(RequestSource):
         self._vouched_until_us: int | None = None
         """Set in a child that has no stream yet, and whose parent answers for its settings: a cache's
         child, or one that was born on treatment."""
-        self._has_series = mmap.mmap(-1, 1) if options.on_flip else bytearray(1)
-        """Shared with its forks. A series does not say which process served, so then they all follow."""
         self._awaits_series = False
-        """Set in a child that has no stream yet, and would follow only then."""
+        """Set in a child that has no stream yet, and follows only once its family needs that."""
         self._death_told_pid = 0
         self._is_witness = False
         self._successor: Node | None = None
@@ -155,8 +154,13 @@ class Node(RequestSource):
     def _let_go(self, deadline_s: float) -> None:
         self._options, self._awaits_series = self._options._replace(on_flip=None), False
 
-    def note_series(self, are_measuring: bool) -> None:
-        self._has_series[0] = are_measuring
+    def is_known_idle(self) -> bool:
+        """Its middleware would see a request, or its workers or another node of this process serve."""
+        neighbours = (each._running for each in self._neighbours())
+        has_stand_in = self.family.has_serving_child or any(
+            each and each.reporter.has_begun for each in neighbours
+        )
+        return self.has_middleware or bool(has_stand_in)
 
     def _new_running(self) -> Running:
         if not self._options.relay:
@@ -181,6 +185,8 @@ class Node(RequestSource):
                         self._parent_watch.close()
                     if is_unused:
                         self._running.reporter.note_unused()
+                    elif self.family.is_fork:
+                        self.family.has_serving_child = True
                     self._running.inherit(self._pending_controls)
                     self._running.reporter.ties = self._ties
                     if self._child:
@@ -219,7 +225,7 @@ class Node(RequestSource):
                 self._parent_watch.disown()
             # A child that the callback forks does not follow, or else its own callback would fork another.
             must_follow = (
-                self._serves_to_the_end or self._pending_controls or (running.open and self._has_series[0])
+                self._serves_to_the_end or self._pending_controls or (running.open and self.family.has_series)
             )
             if must_follow and not running.is_in_callback:
                 self._vouched_until_us = self._options.clock.monotonic_us()
@@ -230,28 +236,60 @@ class Node(RequestSource):
         if self._vouched_until_us or self._awaits_series:
             process.nodes.add(self)
             if not is_bound_to_exec():
-                with contextlib.suppress(RuntimeError):  # With no thread, it starts at its first use.
-                    _thread.start_new_thread(self._follow_when_needed, ())  # `Thread.start` would wait.
+                self._start_follower()
 
-    def _follow_when_needed(self) -> None:
-        while self._awaits_series and not (self._has_series[0] or process.is_ending):
-            time.sleep(LOOK_S)
-        with process.lock:
-            if self._awaits_series and not process.is_ending:
-                self._here(is_unused=True)
-        self._watch_parent()
+    def _start_follower(self) -> None:
+        """It takes none of the app's signals while it waits. With no thread, the first use starts one."""
+        is_green, mask = (
+            unpatched.is_green(),
+            signal.pthread_sigmask(signal.SIG_BLOCK, unpatched.SENT_SIGNALS),
+        )
 
-    def _watch_parent(self) -> None:
-        while self._vouched_until_us or (self._running and not self._running.runtime):
+        def follow() -> None:
+            if self._await_need():
+                if not is_green:  # The callback's thread, and the programs that it runs, get the app's mask.
+                    signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+                self._follow_by_itself()
+            # gevent has patched since the fork, so the callback's greenlet runs only while this thread does.
+            while not is_green and unpatched.is_green() and self._running and self in process.nodes:
+                time.sleep(LOOK_S)
+
+        with contextlib.suppress(RuntimeError):
+            _thread.start_new_thread(follow, ())  # `Thread.start` would wait for it.
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+    def _await_need(self) -> bool:
+        """Until its parent no longer answers for it. False if it has closed, or is ending."""
+        while True:
             time.sleep(LOOK_S)
             now_us = self._options.clock.monotonic_us()
             with process.lock:
-                if process.is_ending or not (self._vouched_until_us or self._running):
-                    return
-                if not self._running and self._parent_watch and self._parent_watch.is_unchanged():
+                if process.is_ending or not (self._vouched_until_us or self._awaits_series):
+                    return bool(self._running) and not process.is_ending
+                if self._awaits_series:
+                    if self.family.needs_followers:
+                        return True
+                elif self._parent_watch and self._parent_watch.is_unchanged():
                     self._vouched_until_us = now_us
                 else:
-                    self._here(is_unused=not self._serves_to_the_end)
+                    return True
+
+    def _follow_by_itself(self) -> None:
+        """Until it has a thread and a grant."""
+        due_us = self._options.clock.monotonic_us() + START_US
+        while True:
+            with process.lock:
+                is_wanted = (
+                    self._vouched_until_us or self._awaits_series or (self._running and self._running.open)
+                )
+                if process.is_ending or not is_wanted:
+                    return
+                running = self._here(is_unused=not self._serves_to_the_end)
+            if running.runtime and running.reporter.informed:
+                return
+            if (now_us := self._options.clock.monotonic_us()) > due_us:
+                self.family.unheard_us = now_us
+            time.sleep(LOOK_S)
 
     def _start_afresh(self) -> None:
         if self._running and not self._running.open:
@@ -292,6 +330,7 @@ class Node(RequestSource):
     def _child_pin(self, child: Child) -> tuple[int, StampSetBase]:
         if self._running and self._running.reporter.informed:
             child.left = True
+        self.family.has_serving_child = True
         if answer := child.repin():
             return answer
         self._follow(self._first_pin)

@@ -5,8 +5,8 @@ A process answers for the time from its connecting until it begins to close. Its
 out unless its callback has failed, since each new process of a deploy would else cost its whole cluster a
 scrape. So it must wait until it is ready before it serves.
 
-A parent with no callback that has begun no request since its last fork only looks after its workers. It need
-never ask for the arm, so it answers for nothing.
+A process with no callback that has begun no request since its last fork answers for nothing, if that shows
+that it serves none: see `Node.is_known_idle`. Any other may be serving without the node, so it must ask.
 """
 
 from collections.abc import Container, Mapping

@@ -90,7 +90,7 @@ class Stream(GrantHolder):
         self._pin = StampSet((), {}, self.recorder, source._clock, source)
         self._asks = Asks()
         self._serving = ServingReports(spool.origin.born_us)
-        self._only_forks = False
+        self.has_begun = False
         self._pacer = Pacer(self.link, clock, self._tick)
         self.is_unused = False
         """It began only to flip a child that was born on treatment. Its death would follow the schedule."""
@@ -127,7 +127,9 @@ class Stream(GrantHolder):
 
     def expect_children(self, *, in_callback: bool = False) -> None:
         """Call this before a fork, while the loop stands still. What `on_flip` applied holds for no child."""
-        self._only_forks = not (self.flipper or self._must_vouch)
+        if self._serving.is_needed:
+            self._review_serving()
+        self.has_begun = False
         self._source._follow(self.repin)  # So that the next request shows itself.
         if self.flipper and not self._closing:
             with contextlib.suppress(OSError):
@@ -230,11 +232,18 @@ class Stream(GrantHolder):
     def _review_serving(self) -> None:
         start_us = 0 if self.flipper and self.flipper.failure else self.spool.origin.born_us + START_US
         now_us = self._clock.monotonic_us()
-        if self._only_forks and not (isinstance(self.children, Children) and self.children.are_serving):
+        if self._source.family.unheard_us > self._serving.reviewed_us > 0:
+            self._serving.note_unsure()
+        if self._serving.is_needed and self._is_idle():
             self._serving.excuse_until(now_us)
         self._serving.review(self.grant_state, now_us, FOREVER_US if self._closing else start_us)
         if self.ready and not self._closing:
-            self._source.note_series(bool(measured_in(self.grant_state)))
+            self._source.family.has_series = bool(measured_in(self.grant_state))
+
+    def _is_idle(self) -> bool:
+        has_workers = isinstance(self.children, Children) and self.children.are_serving
+        may_serve = self.has_begun or self.flipper or self._must_vouch or has_workers
+        return not may_serve and self._source.is_known_idle()
 
     def _applied_here(self) -> Container[str] | None:
         """None if a callback applies every experiment."""
@@ -256,7 +265,7 @@ class Stream(GrantHolder):
         decisions, until_us = decide(grant_state, now_us := self._clock.monotonic_us())
         self.note_use()
         self._note_asked()
-        self._only_forks = False
+        self.has_begun = True
         if (pin := self._pin.under(decisions)) is not self._pin:
             self._pin = pin
             self.recorder.note_alive(now_us)

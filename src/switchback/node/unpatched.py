@@ -22,7 +22,7 @@ T = TypeVar("T")
 
 GREEN_POLL_S = 0.005
 
-_SENT_SIGNALS = signal.valid_signals() - {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL}
+SENT_SIGNALS = signal.valid_signals() - {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL}
 _copies: dict[str, Any] = {}
 
 
@@ -74,7 +74,7 @@ def start_thread(work: Callable[[], object]) -> None:
         _forks.uncount_at_end()
         work()
 
-    mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SENT_SIGNALS)
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, SENT_SIGNALS)
     _forks.count_thread(1)
     try:
         _thread.start_new_thread(run, ())

@@ -1,6 +1,6 @@
 """When a relay served clients that have not asked for an arm. It does not vouch for that time.
 
-One that asks later was idle until then. One that only forks workers, or has never been used, serves nobody.
+One that asks later was idle until then. One that says that it is idle, or has never been used, serves nobody.
 """
 
 from collections.abc import Collection
@@ -26,7 +26,7 @@ class Unasked:
         """At each cut, since an ended client is forgotten after one."""
         if not (names := [grant.name for grant in measured_in(grant_state)]):
             return
-        used = [each for each in clients if not (each.file.state == protocol.IDLE or each.file.only_forks)]
+        used = [each for each in clients if not (each.file.state == protocol.IDLE or each.file.is_idle)]
         closed = {each for each in used if not is_open(each)}
         used = [each for each in used if each not in self._closed]
         self.spans, of_closed = {}, {}

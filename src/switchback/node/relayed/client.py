@@ -57,7 +57,7 @@ class RelayClient(Running):
             key=os.urandom(16).hex(),
         )
         self.connection = Connection(options.relay, hello, self._recorder, options.clock, self._on_news)
-        self.is_unused = self._only_forks = False
+        self.is_unused = self.has_begun = False
         self.parent_watch: ParentWatch | None = None
         """It has none, so a child that is born on treatment becomes a client at once."""
         self.pending_children = PendingChildren(self._post_state)
@@ -102,7 +102,7 @@ class RelayClient(Running):
         if (file := self._recorder.file) and not (self._closing and self._closing.done()):
             for name in list(self._asked):
                 file.note_asked(name)
-            file.only_forks = self._only_forks
+            self._note_idle()
             file.has_treated_children = bool(self.pending_children.controls())
             self._mark(protocol.OPEN if self._is_started else protocol.IDLE)
 
@@ -111,10 +111,9 @@ class RelayClient(Running):
         if file := self._recorder.file:
             file.note_asked(experiment)
 
-    def _note_only_forks(self, only_forks: bool) -> None:
-        self._only_forks = only_forks
+    def _note_idle(self) -> None:
         if file := self._recorder.file:
-            file.only_forks = only_forks
+            file.is_idle = not (self.has_begun or self._callbacks) and self._source.is_known_idle()
 
     def note_unused(self) -> None:
         self.is_unused = True
@@ -127,7 +126,7 @@ class RelayClient(Running):
 
     def expect_children(self, *, in_callback: bool = False) -> None:
         """Before a fork, while the loop stands still. A child of the callback has that call's settings."""
-        self._note_only_forks(not self._callbacks)
+        self.has_begun = False
         self._source._follow(self.repin)  # So that the next request shows itself.
         pending, call = dict(self._pending_controls), self._called
         if in_callback and call and _is_control(call):
@@ -165,8 +164,9 @@ class RelayClient(Running):
     def repin(self) -> tuple[int, StampSet]:
         table, span, until_ns = self._posted()
         self._note_use()
-        if self._only_forks:
-            self._note_only_forks(False)
+        if not self.has_begun:
+            self.has_begun = True
+            self._note_idle()
         stamps = msgspec.convert(span.stamps, tuple[Stamp, ...]) if span else ()
         choices = [table.choices[index] for index in span.choices] if span else []
         settings = {each.experiment: each.settings for each in choices}
@@ -176,6 +176,7 @@ class RelayClient(Running):
     def _on_news(self, message: protocol.FromRelay | None) -> None:
         match message:
             case protocol.Poll():
+                self._note_idle()
                 self._recorder.counts()  # So that it remembers them.
                 if not self._source.open_requests.is_measuring:
                     self._source.open_requests.look_for_held()
@@ -239,7 +240,7 @@ class RelayClient(Running):
     def _look_after_callback(self) -> None:
         table, span, _ = self._posted()
         if span:
-            self._source.note_series(table.has_series)
+            self._source.family.has_series = table.has_series
         if self.connection.is_welcome and self._pending_controls and not self._is_trusted():
             self.connection.fail("it has stalled")
         if not self._applying and (call := self._next_call()):

@@ -57,8 +57,8 @@ class Header:
     """Some that it has forked may have a callback's treatment, and cannot say so yet."""
     has_left = Word(13)
     """It is on control and records no more, and keeps the file only to show how its process ends."""
-    only_forks = Word(14)
-    """It has no callback, and has begun no request since its last fork. So it need not ask for an arm."""
+    is_idle = Word(14)
+    """It is known to serve no request, so it need not ask for an arm."""
     claimed = Word(32)
     """How many slots the client has claimed. Damage can make one look free."""
 
