@@ -303,13 +303,13 @@ def runtime():
     }
 
 
-def with_a_new_replica(judge, monkeypatch, is_busy, has_own_agent, extra=dict):
+def with_a_new_replica(judge, monkeypatch, is_busy, has_own_agent, extra=dict, lazy="http"):
     """Its page has a series only from its first request on."""
     new = app(2.5 * BLOCK_S)
 
     def page(process):
         prefix = "new_" * (process is new)
-        own = {prefix * name.startswith("http") + name: value for name, value in series(process).items()}
+        own = {prefix * name.startswith(lazy) + name: value for name, value in series(process).items()}
         shown = {name: value for name, value in own.items() if is_busy or not name.startswith("new_")}
         return text(shown | runtime() | extra() | start(process))
 
@@ -373,6 +373,11 @@ def test_a_service_with_no_job_is_held_to_a_name_only_if_another_stands_in_its_p
         assert_ships(found)
     else:
         assert "series hit cannot be made" in " ".join(found.reasons), found.headline
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A renamed gauge need not show any work.")
+def test_an_idle_replica_that_has_yet_to_show_a_gauge_ships(judge, monkeypatch):
+    assert_ships(with_a_new_replica(judge, monkeypatch, False, False, lazy=("http", "process_resident")))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A counter that moves is taken for requests.")

@@ -20,7 +20,9 @@ _REQUESTS, _READINGS = 100, 20
 _IN_STEP = 0.5
 _MOST_BYTES = 1 << 20
 _GAUGE = re.compile(rb"\n#[ \t]+TYPE[ \t]+([\w:]+)[ \t]+gauge\b")
-_SAMPLE = re.compile(rb'\n[ \t]*([\w:]*)[ \t]*(\{(?:[^"}\n]++|"(?:[^"\\\n]++|\\.)*+")*+\})?[ \t]+([^\s#]+)')
+_SAMPLE = re.compile(
+    rb'\n[ \t]*+([\w:]++)(?:[ \t]*+(\{(?:[^"}\n]++|"(?:[^"\\\n]++|\\.)*+")*+\})|(?=[ \t]))[ \t]*+([^\s#]++)'
+)
 _OF_NO_WORK = re.compile(
     rb"go_(gc|memstats|sched|cgo|cpu_classes|godebug|sync)_|process_(cpu|network|runtime|uptime)_"
     rb"|promhttp_metric_handler_|python_gc_|jvm_|nodejs_|dotnet_|.*_(bucket|sum|created)\Z"
@@ -56,7 +58,7 @@ class OtherCounts:
 
     def __init__(self) -> None:
         self.is_known = False
-        """Its latest page could be read."""
+        """Its latest page can be read here: it is small, and has no name in quotes."""
         self.in_step: dict[str, frozenset[str]] = {}
         """By the metric that counts the requests, the stems of the names that have kept step with them."""
         self._body: bytes | None = None
@@ -66,7 +68,7 @@ class OtherCounts:
         """None once this process has been measured."""
 
     def see(self, body: bytes | None) -> None:
-        self.is_known = body is not None and len(body) <= _MOST_BYTES
+        self.is_known = body is not None and len(body) <= _MOST_BYTES and b"\n{" not in body
         self._body, self._totals = body if self.is_known else None, None
 
     def note_restart(self) -> None:
