@@ -410,6 +410,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A driver that exited while cut off undid the others' treatment](shared-driver-exits-in-a-cut.md)
 - [After a short pause of a server's machine, rows were included in the wrong block](short-pause-misdates-rows.md)
 - [A short `settles_within` crashed the analysis, and a clear loss kept running](short-settling-time-crashed-the-analysis.md)
+- [The shortest lease expires on a healthy install](shortest-lease-expires.md)
 - [A verdict rested on a hundredth of the fleet](silent-cluster-shipped.md)
 - [A treatment that silenced its clusters late in a hold shipped](silent-holds-shipped.md)
 - [The simulator's operator marks live nodes, and seed 5250 misses its limit](simulated-operator-marks-live-nodes.md)

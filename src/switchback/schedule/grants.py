@@ -34,6 +34,7 @@ MAX_AHEAD_BLOCKS = 2048
 MAX_GRANT_BLOCKS = 4096
 STRIDES_PER_LEASE = 8
 SHORTEST_SCREEN_LEASE_US = 20 * SECOND_US
+SHORT_LEASE_US = 3 * SECOND_US
 LOOK_BACK_US = 10 * SECOND_US
 """Grants keep blocks this long after they end, for nodes whose clock error reaches back into them."""
 ROUNDS_BACK_US = 3600 * SECOND_US
@@ -49,6 +50,16 @@ def lease_us(record: ExperimentRecord, now_us: int) -> int:
         return experiment.lease_us
     round_us = (len(experiment.candidates) + 1) * experiment.block_us
     return min(experiment.lease_us, max(round_us, SHORTEST_SCREEN_LEASE_US))
+
+
+def has_short_lease(record: ExperimentRecord, now_us: int) -> bool:
+    """A lease runs from a server's last read, so servers must then read more often than once a second."""
+    if all(version.experiment.lease_us >= SHORT_LEASE_US for version in record.versions):
+        return False
+    soon_us = now_us + SHORT_LEASE_US
+    return "running" in (record.state(now_us), record.state(soon_us)) and any(
+        lease_us(record, at_us) < SHORT_LEASE_US for at_us in (now_us, soon_us)
+    )
 
 
 def frozen(record: ExperimentRecord, now_us: int) -> ExperimentRecord:

@@ -15,8 +15,10 @@ from msgspec.structs import replace
 from switchback.api.status import JUMP_US
 from switchback.clock import SECOND_US, Interval, ServerClock
 from switchback.errors import UnavailableError
+from switchback.ledger.shards import cluster_of
 from switchback.metadata.store import MetaStore, WatchedStore
 from switchback.periods import next_period
+from switchback.schedule.grants import has_short_lease
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog, CatalogRead
@@ -204,6 +206,15 @@ class OwnerCore(Core):
 
     def _catalog_changed(self) -> None:
         self._grants_due.set()
+
+    async def _read_catalog(self, read: CatalogRead) -> None:
+        """A door may hold a node's renewal for a second, so short leases are renewed unasked."""
+        await super()._read_catalog(read)
+        records, now_us = self.catalog.records.values(), read.asked_us or 0
+        if short := {each for one in records if has_short_lease(one, now_us) for each in one.clusters()}:
+            for name, shard in self.shards.items():
+                if cluster_of(name) in short:
+                    shard.renew_grants()
 
     async def _send_grants(self) -> None:
         while await self._grants_due.wait():

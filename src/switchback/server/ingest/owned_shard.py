@@ -304,6 +304,10 @@ class OwnedShard:
             feed.tell_of_halts(cluster_of(self.name), halts)
         return True
 
+    def renew_grants(self) -> None:
+        for sender in self.senders.by_stream.values():
+            self._send_grant(sender)
+
     def _note_halts(self) -> None:
         if self.held:
             known_us, at_us = self.halts_known_us, self.state.at_us

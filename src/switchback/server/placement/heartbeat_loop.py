@@ -23,6 +23,7 @@ from switchback.ledger.shards import cluster_of
 from switchback.log.chain import SPLITS
 from switchback.metadata.store import REMOVED, Outcome, WatchedStore
 from switchback.periods import until_next_s
+from switchback.schedule.grants import has_short_lease
 from switchback.server.catalog.catalog import Catalog, CatalogRead
 from switchback.server.catalog.restore_state import CATALOG
 from switchback.server.fleet_time.keeper import SET_BACK, TIME_KEYS, FleetTime
@@ -43,7 +44,7 @@ NOTICE = SIGNALS + "notice"
 """Written with a heartbeat that the assigner should read at once."""
 _FOR_ASSIGNING = SERVERS, SPLITS, HOMES
 _UNEASY_US = HEARTBEAT_US // 5
-"""Between heartbeats, while a verdict on somebody's health is near."""
+"""Between heartbeats, while a verdict on somebody's health is near, or a lease would not outlast them."""
 _LEAST_GAP_US = HEARTBEAT_US // 20
 
 log = logging.getLogger(__name__)
@@ -152,7 +153,8 @@ class HeartbeatLoop:
     def _is_uneasy(self) -> bool:
         servers, unanswering = self._assignment.servers, self._health.unanswering()
         return (
-            self._time.now() is None
+            (now := self._time.now()) is None
+            or any(has_short_lease(each, now.high_us) for each in self._catalog.records.values())
             or Health.DOUBTED in self._workers.healths()
             or any(
                 server.live and (name in unanswering or self._health.of_server(name) is Health.DOUBTED)
