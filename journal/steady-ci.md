@@ -15,7 +15,8 @@ Add a line for each failure that no change explains, and work down the list by c
 | CI, the first refusal | Not kept. [The Valkey example's journal](valkey-example.md#why-the-short-runs-test-failed-by-chance) has a failure in CI from about then. | | |
 | CI, the second refusal | `test_they_report_through_failovers_and_hear_a_halt[0.5.0-abc]` | `still False`, while it waited for 900 rows in the seals | A node recorded before the start, as below. |
 | A fresh `make -j8` | Set-up | `critical libmamba Failed to create dir 'lib'` | micromamba's lock, as below |
-| A whole run before 0.9.0 | `test_a_cache_that_differs_from_control_is_named_and_not_touched`, in 1 case of 3 | `rig.troubles() is {'v': 'unconfirmed'}` | The test made its idle cache evict, so the new guard rightly waited for a turnover. The other cases looked before the agent had said so. It now empties the cache first. |
+| A whole run before 0.9.0 | `test_a_cache_that_differs_from_control_is_named_and_not_touched`, in 2 cases of 3 | `rig.troubles() is {'v': 'unconfirmed'}` | The test made its idle cache evict, so the new guard rightly waited for a turnover. The third case looked before the agent had said so. It now empties the cache first. |
+| The same run | `test_nothing_is_lost_with_a_worker[1-door]` | `psutil.Process(pid=27422, status='terminated + PID reused')` | `psutil.process_iter` remembers processes from its last call, in an earlier test, and the suite goes round the 32,768 ids. Tests now read the table afresh, as the product does. |
 
 ## What was found
 
@@ -57,11 +58,16 @@ evenly from their distribution took away only about a third, since the rest is t
 `--margins` notes the share that a passing case used of each `until`, `Limit` and timeout. We considered rewriting every comparison in an assert, but most compare counts or instants, whose shares mean nothing.
 It sees only the test's own process, so not the deadlines inside an example, a benchmark or a scenario.
 
+A whole run, at a load of up to 120 on 32 cores, had 6 of 1,698 limits over half. Smaller runs found two more.
+
 | Over half | Share | What was done |
 |---|---|---|
+| The lead of the hundred experiments, 40 s | **96%** | Creating them takes 12 s on a quieter machine, and 25 at once take no less. The lead is now three times what the first ten show, and 10 s. |
+| Their seals, within 150 s | 60% | Most was the run itself. It now sleeps until the end, and keeps the same deadline. |
+| Three waits in `test_late_writes.py` and `test_halt_reach.py` | 57% to 67% | Nothing. They seem to wait out the minute that the agent gives a change to converge, which is no noise. |
 | The candidates' miss | 52% | The fixed rate and the three copies above |
 | `Rig.sealed_past` | 56% | It was asked for a time 45 s ahead. It now sleeps until then, and keeps the same deadline. |
-| The culprit among a hundred experiments, suspended within 60 s | 30%, 84% and 87% in three runs | **Not mended.** See below. |
+| The culprit among a hundred experiments, suspended within 60 s | 30%, 33%, 84% and 87% in four runs | **Not mended.** See below. |
 
 The culprit's time has two modes, by which server's watch looks first. If two neighbours are suspended before it, it gives them 45 s to prove the likelier cause. That counts from the start of the reader which replaced
 the killed one, about 4 s after the harm. So the test fails if a reader takes over 12 s to start. Forcing the quick mode would hide the slow one, so the cure belongs in the harm watch.
@@ -73,7 +79,7 @@ the killed one, about 4 s after the harm. So the test fails if a reader takes ov
 | Where | Lead | If it runs out |
 |---|---|---|
 | `Rig.create`, `create_soon` and `create_file_soon` | 2 to 15 s | The servers refuse it, and it is made again with a later start, as before. |
-| The hundred experiments | 40 s | It fails. Its share is logged. |
+| The hundred experiments | Measured, as above | It fails. Its share is logged. |
 | The test of each experiment's retention, and the benchmarks on `bulk` and `changing_job` | 4 to 9 s | It fails. Only calls over HTTP must fit, with no command to start. |
 | The benchmarks `central`, `interfaces` and `suspensions` | 8 to 20 s | It fails. One command must fit. |
 

@@ -24,8 +24,6 @@ from tests.waiting import until
 from verification.harness.margins import Limit
 
 CLUSTERS, BLOCK_S, BLOCKS = "abcd", 4, 28
-LEAD_S = 40
-"""All start at one moment, which the servers cannot be asked to choose."""
 METRICS = {"ms": Metric("lower"), "error": Metric("lower", halt_above=0.05)}
 
 
@@ -56,19 +54,30 @@ class Cable:
             sink.shutdown(socket.SHUT_RDWR)
 
 
+def create_together(client, experiments, timed=10):
+    """The servers cannot be asked for a common start, so the lead rests on how long the first few take."""
+    began_s = time.time()
+    for experiment in experiments[:timed]:
+        client.post("/v1/experiments", {"experiment": experiment})
+    lead_s = 10 + 3 * (time.time() - began_s) * len(experiments) / timed
+    start_us = int((began_s := time.time()) + lead_s) * S
+    for place, experiment in enumerate(experiments):
+        path = f"/v1/experiments/{experiment.name}/edit" if place < timed else "/v1/experiments"
+        client.post(path, {"experiment": replace(experiment, start_us=start_us)})
+    assert time.time() - began_s < Limit(lead_s)
+    time.sleep(max(0, start_us / S - 20 - time.time()))
+    return start_us
+
+
 def test_only_the_culprit_is_withdrawn_and_every_seal_is_exact(install, tmp_path, monkeypatch):
     install.up(3)
     monkeypatch.setattr(Dialer, "welcomed", lambda *_: None)  # Or a node would call around the cut.
-    client, start_us = Client(patience_s=60), int(time.time() + LEAD_S) * S
-    usual = {"start_us": start_us, "lease_us": 300 * S}
-    culprit = plan("culprit", 0, METRICS, "ab", **usual)
+    client, usual = Client(patience_s=60), {"start_us": int(time.time() + 86_400) * S, "lease_us": 300 * S}
     short = {"block_us": BLOCK_S * S, "washout_us": S, "blocks": BLOCKS, **usual}
     harmless = [
         replace(plan(f"harmless-{n}", 0, METRICS, CLUSTERS[n % 4], **short), seed=n) for n in range(99)
     ]
-    for experiment in culprit, *harmless:
-        client.post("/v1/experiments", {"experiment": experiment})
-    assert time.time() - (start_us / S - LEAD_S) < Limit(LEAD_S)
+    start_us = create_together(client, [plan("culprit", 0, METRICS, "ab", **usual), *harmless])
 
     with ExitStack() as stack:
         cable, config = Cable(stack, install.config.ingest[0]), install.config
@@ -114,8 +123,9 @@ def test_only_the_culprit_is_withdrawn_and_every_seal_is_exact(install, tmp_path
             found = list(sealed_blocks(client, experiment.name, list(experiment.weights)))
             return found if len(found) == BLOCKS else time.sleep(1)
 
+        time.sleep(ahead_s := max(0, start_us / S + BLOCKS * BLOCK_S - time.time()))
         for experiment in harmless:
-            seals = until(lambda experiment=experiment: seals_of(experiment), 150)
+            seals = until(lambda experiment=experiment: seals_of(experiment), 150 - ahead_s)
             assert not any(seal.missing for seal in seals)
             assert sum(sum(astuple(seal.counts)) for seal in seals) == recorded[seals[0].cluster]
 

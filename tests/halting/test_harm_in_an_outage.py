@@ -3,12 +3,11 @@
 import threading
 from contextlib import ExitStack
 
-import psutil
 import pytest
 
 import switchback
 from tests.server.test_workers import processes_of
-from tests.waiting import until
+from tests.waiting import etcd_processes, until
 from verification.harness.creating import create_file_soon
 
 FILE = """
@@ -54,10 +53,11 @@ def test_harm_is_withdrawn_while_etcd_is_down_and_the_suspension_is_stored_later
     logs = list(install.folder.glob("servers/*/log"))
     until(lambda: not has_watch or any("now watching for harm" in log.read_text() for log in logs))
     with ExitStack() as stack:
-        for process in psutil.process_iter(["name", "cmdline"]):
-            if process.info["name"] == "etcd" and str(tmp_path) in str(process.info["cmdline"]):
-                process.suspend()
-                stack.callback(process.resume)
+        members = etcd_processes(tmp_path)
+        assert members
+        for process in members:
+            process.suspend()
+            stack.callback(process.resume)
         for name in () if has_watch else ("s1", "s2", "s3"):
             for reader in processes_of(install, name, "reader", "1"):
                 reader.kill()

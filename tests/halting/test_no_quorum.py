@@ -5,7 +5,6 @@ import json
 from contextlib import ExitStack
 from functools import partial
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -26,7 +25,7 @@ from switchback.wire.stamp import Status
 from tests.node.world import World as NodeWorld
 from tests.schedule.served import FIRST_TOKENS, TOKENS
 from tests.schedule.world import T0, S, World, experiment
-from tests.waiting import until
+from tests.waiting import etcd_processes, until
 from verification.harness.creating import create_file_soon
 from verification.simulation.loop import simulated
 
@@ -104,10 +103,11 @@ def test_a_halt_that_cannot_be_committed_is_passed_to_the_other_servers(three_se
             nodes.append(switchback.connect(cluster, config=one, spool_dir=tmp_path / "spool"))
             stack.callback(nodes[-1].close, timeout=0)
         until(lambda: all(status(node) is Status.CONFIRMED for node in nodes))
-        for process in psutil.process_iter(["name", "cmdline"]):
-            if process.info["name"] == "etcd" and str(tmp_path) in str(process.info["cmdline"]):
-                process.suspend()
-                stack.callback(process.resume)
+        members = etcd_processes(tmp_path)
+        assert members
+        for process in members:
+            process.suspend()
+            stack.callback(process.resume)
         with pytest.raises(NoServerError):
             Client(replace(config, api=config.api[:1]), patience_s=0).call(
                 "POST", "/v1/experiments/eviction/halt"

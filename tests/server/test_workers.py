@@ -11,13 +11,13 @@ from msgspec.structs import replace
 import switchback
 from switchback.cli.client import Client
 from switchback.server.placement.workers import CORES_VARIABLE
-from tests.waiting import alive, until
+from tests.waiting import alive, processes_with, until
 
 
 def processes_of(install, name, *slot):
     """With no slot, the server's own process."""
     command = ["-m", "switchback.server", str(install.bundle(name).settings_file), *slot]
-    return [p for p in psutil.process_iter(["cmdline"]) if (p.info["cmdline"] or [])[1:] == command]
+    return processes_with(lambda words: words[1:] == command)
 
 
 def has_callers(worker):
