@@ -214,6 +214,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Two hundred halts, seen from outside](many-halts.md)
 - [Making the suite steady](steady-tests.md)
 - [Tests that failed CI by chance](steady-ci.md)
+- [The changed tests of 0.9.0, read by someone else](tests-read-for-0-9.md)
 - [The tests that had been eased](eased-tests.md)
 - [Fixes first, and the features that wait](features-that-wait.md)
 - [Checks that had been loosened, and what they hid](restored-checks.md)
