@@ -51,7 +51,9 @@ These are reasoned from the stated levels and a few runs each, and are not count
 | The healthy fleets, and the served verdicts | A check fails only if its finding is also over 5% of the effect, which is thousands of times their noise. Traffic is at a fixed rate. | Only by a stall |
 
 So the suite misses a budget of 1%, for the candidates' example alone. Its drift has a deviation of about 0.6 points, and would have to be under 0.1 to stop mattering. Drawing each search's keys
-evenly from their distribution took away only about a third, since the rest is the cache's own swing with LRU's clock. A workload with a far larger gain might do it, and was not tried.
+evenly from their distribution took away only about a third, since the rest is the cache's own swing with LRU's clock.
+We also tried for a larger gain, with 60 popular routes and 120 that never come again in each search. In two runs the gain was 10 points, but the swing was as large as before,
+and the estimate missed the truth by 2.1 and 2.3 points, probably since a cache with an agent holds a few keys less. That was not kept.
 
 ## Margins
 
@@ -67,10 +69,10 @@ A whole run, at a load of up to 120 on 32 cores, had 6 of 1,698 limits over half
 | Three waits in `test_late_writes.py` and `test_halt_reach.py` | 57% to 67% | Nothing. They seem to wait out the minute that the agent gives a change to converge, which is no noise. |
 | The candidates' miss | 52% | The fixed rate and the three copies above |
 | `Rig.sealed_past` | 56% | It was asked for a time 45 s ahead. It now sleeps until then, and keeps the same deadline. |
-| The culprit among a hundred experiments, suspended within 60 s | 30%, 33%, 84% and 87% in four runs | **Not mended.** See below. |
+| The culprit among a hundred experiments, suspended within 60 s | 30% to 33% in two runs, and 84% to 87% in four | **Not mended.** See below. |
 
 The culprit's time has two modes, by which server's watch looks first. If two neighbours are suspended before it, it gives them 45 s to prove the likelier cause. That counts from the start of the reader which replaced
-the killed one, about 4 s after the harm. So the test fails if a reader takes over 12 s to start. Forcing the quick mode would hide the slow one, so the cure belongs in the harm watch.
+the killed one, about 4 s after the harm. So the test fails if a reader takes over about 12 s to start. Forcing the quick mode would hide the slow one, so the cure belongs in the harm watch.
 
 ## Leads that stay fixed
 
