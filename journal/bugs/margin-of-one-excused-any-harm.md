@@ -17,6 +17,9 @@
 We do not read it as 1%, since that could be one point or a hundredth of control. The default is safe under either reading, and a sound run still ships.
 A `unit` is the user's word that a metric is no share, and a count that often passes 1 shows it by itself.
 
+A model tester of this fix got past it with `unit = "%"`, which we had taken to mean values up to 100. That unit now leaves it to the values, and so does any unit but `percent` on `error` or `abandoned`.
+A file that gives those two that unit and a limit is refused, since `"3%"` became 3. The harm watch sees only sums, in which a rare 100 looks like a hundred 1s. So on other metrics in `%` it keeps the margin, and the verdict halts.
+
 The other numbers cannot mislead in this way. `precision` needs its percent sign, a quantile of 99 is refused, and weights are relative. `margin = "1%"` is of control, so it is never wider than one point.
 
 **What it costs.** Someone who gave a share a margin of 1 on purpose must now write a percentage of control. A slip below 0.5, such as 0.2 for 0.2%, cannot be told from a real margin.

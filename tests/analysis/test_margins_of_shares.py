@@ -76,13 +76,21 @@ def test_such_a_margin_never_makes_a_loss_no_difference(name):
         (Metric("lower", margin=5), lambda random, arm: arm * random.poisson(2, SHAPE)),
         (Metric("lower", margin=1), lambda random, arm: random.uniform(-0.5, 0.5, SHAPE) + 0.2 * arm),
         (Metric("lower", margin=10, unit="%"), lambda random, arm: 100 * flags(random, 0.01 + 0.05 * arm)),
+        (Metric("lower", margin=1, unit="%"), lambda random, arm: 100 * flags(random, 0.0002 + 0.0006 * arm)),
     ],
-    ids=["points", "percent", "seconds", "counts", "usually-0", "signed", "in-percent"],
+    ids=["points", "percent", "seconds", "counts", "usually-0", "signed", "in-percent", "rare-in-percent"],
 )
 def test_any_other_margin_is_kept(metric, values):
     found = judged("other", metric, values)
     row = found.metrics[1]
     assert row.margin == metric.margin_at(row.control) > row.high and "margin =" not in found.headline
+
+
+@pytest.mark.parametrize(("name", "unit"), [("error", "%"), ("failed", "%"), ("error", "errors")])
+def test_a_unit_that_the_values_belie_saves_no_such_margin(name, unit):
+    metric = Metric("lower", margin=1, unit=unit)
+    found = judged(name, metric, lambda random, arm: flags(random, 0.01 + 0.05 * arm))
+    assert found.verdict == "harmful" and "margin = 1" in found.headline
 
 
 def test_a_table_from_a_file_gets_the_same_rule():
@@ -109,7 +117,7 @@ def test_a_file_that_shows_it_to_be_a_share_is_refused(source, margin):
         ("halt_above = 1", "failed", 'halt_above = "1%"'),
         ("margin = 0.01", "error", ""),
         ("margin = 0.1", "failed", ""),
-        ('margin = 5, unit = "calls"', "error", ""),
+        ('margin = 5, unit = "calls"', "failed", ""),
         ("margin = 5", "wait_ms", ""),
     ],
 )

@@ -30,7 +30,7 @@ def parsed(fields, name="error"):
         (RATE + 'halt_above = "5%"', 0.05),
         (RATE + 'scale = 100, halt_above = "5%"', 5),
         (RATE + "scale = 100, halt_above = 5", 5),
-        ('unit = "%", halt_above = "5%"', 5),
+        ('unit = "percent", halt_above = 5', 5),
         ('unit = "retries", halt_above = 5', 5),
     ],
 )
@@ -45,3 +45,10 @@ def test_a_rate_cannot_have_a_limit_that_it_never_reaches():
             parsed(f"{source}halt_above = {limit}")
     (note,) = parsed("halt_above = 5", "failed").notes
     assert 'write halt_above = "5%"' in note
+
+
+def test_a_limit_in_percent_is_refused_on_what_middlewares_record_as_0_or_1():
+    assert parsed('unit = "%", halt_above = "5%"', "failed").experiment.metrics["failed"].halt_above == 5
+    for fields in 'halt_above = "5%"', "margin = 1":
+        with pytest.raises(InputError, match="middlewares record error as 0 or 1"):
+            parsed(f'unit = "%", {fields}')

@@ -3,7 +3,8 @@
 1. A new file is refused if it shows that a metric is a share, and gives it a number that could do no job.
 2. If it only may be one, the file gets a note, since nothing but its values can tell.
 3. Whatever judges the values ignores a `doubtful` margin once they show a share. So that holds for stored
-   experiments too. A `unit` is the user's word that the metric is something else.
+   experiments too. A `unit` other than `%` is the user's word that the metric is something else, unless it
+   has the name of a middleware's flag.
 """
 
 import re
@@ -37,6 +38,17 @@ def check(name: str, metric: Metric) -> None:
             f"metrics.{name}.{good}",
             f"{metric.better} is better for {name}, so this would halt only a treatment that helps. "
             f"Write `{bad}`, or give both to keep {name} within a range.",
+        )
+    if (
+        _is_flag(name, metric)
+        and metric.unit == "%"
+        and (_limits(metric) or has_doubtful_margin(name, metric))
+    ):
+        raise refuse(
+            f"metrics.{name}.unit",
+            f'middlewares record {name} as 0 or 1, and "%" would put its margin and limits on a scale of '
+            "100. Remove it, since a share is shown as a percentage anyway. If you record 0 or 100, write "
+            'unit = "percent".',
         )
     if not _is_share(name, metric):
         return
@@ -78,7 +90,14 @@ def notes(name: str, metric: Metric) -> list[str]:
 
 
 def has_doubtful_margin(name: str, metric: Metric) -> bool:
-    return _may_be_share(name, metric) and _whole(metric) == 1 and (metric.margin or 0) >= WIDEST_MARGIN
+    """The unit `%` does not say whether nodes record a whole as 1 or as 100."""
+    may_be_share = _may_be_share(name, metric) and (metric.scale or 1) == 1
+    return (may_be_share or _is_flag(name, metric)) and (metric.margin or 0) >= WIDEST_MARGIN
+
+
+def has_doubtful_margin_by_totals(name: str, metric: Metric) -> bool:
+    """For what sees only counts and sums, in which a rare 100 looks like a hundred 1s."""
+    return has_doubtful_margin(name, metric) and (_whole(metric) == 1 or _is_flag(name, metric))
 
 
 def ways_to_write(metric: Metric) -> str:
@@ -86,7 +105,7 @@ def ways_to_write(metric: Metric) -> str:
     margin = metric.margin or 0
     return (
         f'Write margin = {margin / 100:g} for that many percentage points, or margin = "{margin:g}%" for '
-        "that much of control. If it is no share, give it a `unit`."
+        "that much of control. If it is no share, give it its own `unit`."
     )
 
 
@@ -110,10 +129,14 @@ def _may_be_share(name: str, metric: Metric) -> bool:
     return not (has_unit or metric.quantiles or is_histogram)
 
 
+def _is_flag(name: str, metric: Metric) -> bool:
+    return name in IMPLIED and not (metric.series or metric.ratio or metric.unit == "percent")
+
+
 def _is_share(name: str, metric: Metric) -> bool:
     """Whether it is a middleware's flag, or divides some of a counter's series by that counter."""
     if not metric.per:
-        return name in IMPLIED and _may_be_share(name, metric) and not (metric.series or metric.ratio)
+        return _is_flag(name, metric) and _may_be_share(name, metric) and not metric.unit
     whole = parse_selectors(metric.per)
     return all(
         any(part.name == each.name and set(each.matchers) <= set(part.matchers) for each in whole)

@@ -6,7 +6,7 @@ values are shares, or all the same, the error is at least that of counting a few
 
 import numpy as np
 
-from switchback.analysis.estimates.quantiles import overall_quantile, span, spread
+from switchback.analysis.estimates.quantiles import highest_value, overall_quantile, span, spread
 from switchback.analysis.inputs.table import Arms, Flags, Floats, Series, over_slices, ratio
 
 UNSEEN_EVENTS = 3
@@ -74,12 +74,18 @@ class Events:
     @property
     def are_fractions(self) -> bool:
         """Nearly every value is from 0 to 1, and so are most blocks of each arm."""
-        histograms, means = self._series.histograms, ratio(self._sums, self.trials)
+        metric, histograms, means = (
+            self._series.metric,
+            self._series.histograms,
+            ratio(self._sums, self.trials),
+        )
         by_arm = (means[(self.trials > 0) & (self._arms == arm)] for arm in (0, 1))
         highest = [float(np.quantile(each, MOST)) for each in by_arm if each.size]
-        highest += (
-            [overall_quantile(histograms, NEARLY_ALL)] if histograms and not self._series.metric.per else []
-        )
+        if histograms and not metric.per:
+            # In percent, a rare failure is a rare 100.
+            highest.append(
+                highest_value(histograms) if metric.unit == "%" else overall_quantile(histograms, NEARLY_ALL)
+            )
         return self.never_negative and bool(highest) and max(highest) <= 1 + BUCKET
 
     @property

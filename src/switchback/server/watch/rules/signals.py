@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from switchback.ledger.fold import infinities_of, presence_of, squares_of
 from switchback.schedule.experiment import Experiment
-from switchback.schedule.shares import has_doubtful_margin
+from switchback.schedule.shares import has_doubtful_margin_by_totals
 from switchback.schedule.versions import Trip
 from switchback.wire.labels import MARK
 
@@ -102,7 +102,8 @@ def signals_of(experiment: Experiment) -> list[Signal]:
             signals.append(Signal(Trip(metric=name, rule="halt_below"), -1, *parts, metric.halt_below))
         if experiment.auto_halt and metric.gauge != "sum":
             default = Signal(Trip(metric=name, rule="twice_as_bad"), worse, *parts, margin=metric.margin or 0)
-            share, doubts = (metric.margin_percent or 0) / 100, has_doubtful_margin(name, metric)
+            share = (metric.margin_percent or 0) / 100
+            doubts = has_doubtful_margin_by_totals(name, metric)
             signals.append(default._replace(margin_share=share, doubts_margin=doubts))
     signals = [each._replace(is_spread=bool(experiment.metrics[each.trip.metric].per)) for each in signals]
     watched = dict.fromkeys(part for signal in signals for part in (signal.top, signal.bottom) if part)
