@@ -301,6 +301,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`pause --all` failed after an experiment's planned end](pause-fails-after-a-planned-end.md)
 - [A server's pause was made up twice](pause-is-made-up-twice.md)
 - [A pause on control put made-up values in every quantile](pause-on-control-made-up-quantiles.md)
+- [Pausing a harmful experiment halts a harmless neighbour](paused-culprit-halts-its-neighbour.md)
 - [A paused or starved door kept a halt from its nodes](paused-door-delays-a-halt.md)
 - [A time keeper whose clock stood still set the whole fleet back](paused-keeper-sets-time-back.md)
 - [A paused owner declares a rollback, and every experiment ends](paused-owner-declares-a-rollback.md)

@@ -5,6 +5,7 @@ that one needs to know of another is in that one's history.
 """
 
 from collections.abc import Iterator, Sequence
+from math import inf
 
 from switchback.schedule.suspensions import Suspension
 from switchback.schedule.versions import ExperimentRecord
@@ -88,8 +89,11 @@ def _beside(other: ExperimentRecord, one: Suspension) -> Iterator[Suspension]:
 
 
 def _is_scheduled(record: ExperimentRecord, cluster: str, at_us: int) -> bool:
+    """To run treatment, unless a person had stopped it."""
     block = record.experiment.block_at(at_us)
     if not 0 <= block < record.blocks or (record.halted_us is not None and record.halted_us <= at_us):
+        return False
+    if any(one.covers(cluster) and one.from_us <= at_us < (one.until_us or inf) for one in record.pauses):
         return False
     experiment = record.version_at(block).experiment
     return cluster in experiment.weights and bool(experiment.assignment()(cluster, block, 1)[0])

@@ -1,0 +1,46 @@
+"""Open bugs in stopping treatment, each beside the case that is right."""
+
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+
+from switchback.errors import InputError
+from switchback.node.grant_holder import GrantHolder
+from switchback.schedule.experiment import Metric
+from switchback.wire.stops import pause_name
+from tests.halting.test_quiet_harm import steady
+from tests.halting.test_suspending import live
+from tests.schedule.world import S, World, experiment
+
+SCRAPED = Metric("lower", series="took_seconds")
+
+
+def wrong(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize("from_s", [100, wrong(0, "Silence is judged only against a usual rate.")])
+def test_treatment_is_suspended_while_the_store_of_metrics_is_down(from_s):
+    run = live(SCRAPED, steady, from_s + 300, lambda at_s, *_: None if at_s >= from_s else 100)
+    assert run.spans_s
+
+
+@pytest.mark.parametrize("count", [1, wrong(6, "The limit on sealing is for each experiment by itself.")])
+async def test_experiments_together_stay_within_the_limit_on_sealing(count):
+    """Each has 1,000 clusters and blocks of half a second, which is all that the limit allows."""
+    catalog, weights = World().server(), {f"c{number}": 1.0 for number in range(1000)}
+    for name in map("e{}".format, range(count)):
+        arms = {"control": {name: 0}, "treatment": {name: 1}}
+        with contextlib.suppress(InputError):
+            await catalog.create(
+                experiment(name=name, weights=weights, block_us=S // 2, washout_us=0, **arms)
+            )
+    assert list(catalog.records) == ["e0"]
+
+
+@pytest.mark.parametrize("pauses", [1000, wrong(1200, "A node's receipts are cut at 1,024 names.")])
+def test_a_node_has_a_receipt_for_every_stop_that_it_has_heard_of(pauses):
+    heard_us = {pause_name(f"e{number % 40}", str(number // 40)): 0 for number in range(pauses)}
+    holder = SimpleNamespace(_clock=SimpleNamespace(monotonic_us=lambda: S), _halts_heard_us=heard_us)
+    assert set(GrantHolder.halts(holder)) == heard_us.keys()
