@@ -19,6 +19,8 @@ fail half way, and restarts. All five failed on the old rules.
   the values that it may replace. Kubernetes checks them on the very version that it patches. Valkey has no such write, and checks one call earlier.
 - **Counting a refused write as made.** The property test found that a treatment which was refused for a third value then claimed that value as its own.
 - **Telling the watchdog every value that was read.** Kubernetes' quantities cannot be encoded, so the agent of a CPU request crashed. Only commands need those values.
+- **Passing on the last value of a setting that reads as `null`.** A tester showed that a halt then undid the team's deploy of it. Such a setting is now left out, and a flip waits for it.
+- **Believing that Kubernetes stores what it is given.** A webhook that pins images made the agent's own treatment a third value, which stayed. Each write's dry run now refuses that.
 
 ## What it costs
 

@@ -42,6 +42,13 @@ Three Valkeys got the same 8,000 lookups a second. The agent flipped one, and th
 
 Both caches refused the old times of 3 s, at `create`, `create --check` and `apply`. With those times and an agent that started after `create`, the 12 MB cache had all of its kept time excluded, and the verdict was withheld with that cause.
 
+## What a tester of the fix found
+
+After a failover, the old primary never counted another turnover, and its cluster stayed excluded. So did a drained cache. And a larger `maxmemory` was never counted, since its turnover is far longer than control's.
+Replicas and unused caches now wait for nothing, and a change of the limit alone waits for one turnover.
+
 ## What is left
+
+Where the popular keys drift, LFU gains at first and loses after some hundred turnovers. A `settles_within` of ten then ships it. No count of turnovers can rule that out, so the manual calls such a run a trial, and advises long holds for a decision.
 
 LFU goes on gaining slowly for many turnovers, so an interval can end a little below the truth. A cache behind `--apply` and `--read` shows no turnover. Keys that leave by `DEL` are not counted, so such a cache is asked for more time than it needs.

@@ -11,4 +11,6 @@ Under a `volatile` policy that includes keys with no expiry. `INFO` does not giv
 to be all that the server holds. A full cache with such keys thus needs `may_evict` for any cut. `used_memory_overhead` would not do, since it
 includes each key's own overhead, which is half of a cache of small keys.
 
+A tester of the fix found that an arm with a larger backlog did the same. Each arm is now judged with its own.
+
 **Tests.** `test_the_room_for_keys_is_the_limit_less_all_that_cannot_be_evicted` and `test_a_real_servers_backlog_counts`.

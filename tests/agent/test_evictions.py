@@ -128,3 +128,11 @@ def test_a_real_servers_backlog_counts(bare_rig):
     Cache(bare_rig, f"replicaof 127.0.0.1 {cache.port}")
     until(lambda: cache.client.info("replication")["repl_backlog_active"])
     assert "hold no keys" in valkey.read().destroys(*arms)
+
+
+@pytest.mark.parametrize(("backlog_mb", "is_lossy"), [(2, False), (30, True)])
+@pytest.mark.parametrize("serving_mb", [1, 30])
+def test_an_arms_own_backlog_counts(serving_mb, backlog_mb, is_lossy):
+    serving = Memory(LRU, 40 * MB, 40 * MB, (1 + serving_mb) * MB, backlog_bytes=serving_mb * MB)
+    arms = (serving.under({"repl-backlog-size": str(each * MB)}) for each in (1, backlog_mb))
+    assert bool(loss(*arms)) == is_lossy

@@ -261,3 +261,19 @@ def test_the_teams_value_can_be_the_next_experiments_control(kind):
             state, Wanted(frozenset(FIRST), wants, state.pending), driving.target.read(), 0, S
         ).state
     assert state.applying.values == {"pool": 32} and state.pending.control == {"pool": HOTFIX}
+
+
+@pytest.mark.parametrize(("then", "waits_s"), [({}, 0), (CONTROL, CONVERGES_S)], ids=["halt", "flip"])
+def test_the_old_value_of_a_setting_that_the_team_is_deploying_is_not_passed_on(then, waits_s):
+    (driving := Driving(File)).schedule(TREATMENT, 8)
+    driving.values, began_s = then, driving.now_s
+    while driving.choose(Reading(TREATMENT | {"unused": None}, True, tells=True)) is not Action.APPLY:
+        driving.now_s += 1
+    assert (driving.target.given(driving.state.applying), driving.now_s - began_s) == (CONTROL, waits_s)
+
+
+def test_one_that_only_the_agents_own_rollout_hides_is_passed_on():
+    (driving := Driving(File)).schedule(TREATMENT, 3)
+    driving.values = {}
+    assert driving.choose(Reading(dict.fromkeys(FIRST), True, tells=True)) is Action.APPLY
+    assert driving.target.given(driving.state.applying) == FIRST

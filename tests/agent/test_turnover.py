@@ -29,6 +29,7 @@ class Watched:
 
     def __init__(self, contents=FULL, washout_s=0, settles_s=0, arms=ARMS):
         self.contents, self.arms, self.now_s, self.epoch = contents, arms, 0, 0
+        self.lookups, self.is_used, self.is_replica = 0, True, False
         self.settling, self.observer = Settling(), Observer(["policy", "hz"], 2 * S, "hit")
         run = GrantedRun(1, 0, bytes([0, 1] * 50), arms, waits_us=(washout_s * S, settles_s * S))
         self.grants = GrantState((ExperimentGrant("e", 0, 100 * S, 0, 0, False, (run,)),))
@@ -40,7 +41,9 @@ class Watched:
             arm = Arm(self.now_s // 100 % 2)
             stamp = Stamp("e", 1, self.now_s // 100, arm, Status.CONFIRMED)
             decisions = {"e": Decision(stamp, Choice(arm, self.arms[arm]), Choice(Arm.CONTROL, self.arms[0]))}
-            reading = Reading(self.arms[arm], usage=Usage(self.now_s, 0, self.epoch), contents=self.contents)
+            self.lookups += self.is_used
+            usage = Usage(self.lookups, 0, self.epoch)
+            reading = Reading(self.arms[arm], usage=usage, contents=self.contents, standby=self.is_replica)
             self.settling.see(reading, now_us)
             unsettled = frozenset(self.settling.unsettled(self.grants, decisions, now_us))
             self.observer.see(Look(reading, now_us, now_us, decisions, unsettled))
@@ -200,7 +203,7 @@ def test_an_edit_is_judged_only_on_what_it_shortens_or_adds(before, is_refused):
 
 
 def test_every_command_refuses_times_that_a_real_cache_does_not_allow(rig):
-    """It takes in a few keys and then none, so its turnover only grows."""
+    """It takes in a few keys and then none, so its turnover is long."""
     cache, keys = Cache(rig, "maxmemory 4mb"), iter(range(10**9))
 
     def add_until_it_evicts():
@@ -237,3 +240,16 @@ def test_every_command_refuses_times_that_a_real_cache_does_not_allow(rig):
 )
 def test_no_recipe_for_a_users_own_system_says_how_soon_it_settles(page):
     assert not re.search(r"settles_within *=", (ROOT / "docs" / page).read_text())
+
+
+@pytest.mark.parametrize("is_replica", [False, True])
+def test_a_cache_that_has_been_drained_or_is_now_a_replica_waits_for_nothing(is_replica):
+    cache = Watched().run(60, evicted=100)
+    cache.is_replica, cache.is_used = is_replica, is_replica
+    assert cache.run(140).vouched_s() == [(0, 99)]
+    assert cache.turnover_s == (None if is_replica else pytest.approx(10))
+
+
+def test_a_change_of_the_limit_alone_waits_for_one_turnover():
+    cache = Watched(FULL._replace(held=1024, sized_by=("policy",)), washout_s=3, settles_s=3)
+    assert cache.run(200, evicted=128).vouched_s() == [(0, 2), (8, 99)]

@@ -110,3 +110,19 @@ def test_so_is_one_that_read_treatment_when_it_restarted(shop):
     target.read()
     apply(target, is_control=True, replaces=OURS, pool=8)
     assert pod.pod["metadata"]["uid"] not in uids(shop)
+
+
+def test_a_treatment_that_admission_would_rewrite_is_not_written(shop, monkeypatch):
+    shop.deploy()
+    target = shop.target(image="image")
+    patch = target.api._patch
+
+    def pinning(ref, whole, changed, **how):
+        container(changed)["image"] += "@sha256:1"
+        return patch(ref, whole, changed, **how)
+
+    monkeypatch.setattr(target.api, "_patch", pinning)
+    assert "fares:2@sha256:1" in target.refusal({"image": "fares:2"})
+    with pytest.raises(TargetError, match="would store"):
+        apply(target, "e/0", image="fares:2")
+    assert container(shop.get())["image"] == "fares:1"

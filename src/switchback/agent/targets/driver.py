@@ -476,7 +476,11 @@ class Driver:
         reached = self._keeper.inherited and state.last is not None and state.last.local
         unseen = state.settings_in(Phase.INHERITED) | state.treated
         duty = Duty(pending, reached, unseen=unseen, is_shared=self._observer.name_is_shared)
-        self._watch.beat(replace(duty, claimed=third_values.claimed(state), shown=state.shown))
+        self._watch.beat(
+            replace(
+                duty, claimed=third_values.claimed(state), shown=state.shown, hidden=frozenset(state.hidden)
+            )
+        )
 
     async def _answer_question(self, question: CacheQuestion | None, observed: Reading | TargetError) -> None:
         if not question:

@@ -133,7 +133,7 @@ def choose(state: State, wanted: Wanted, observed: Observed, now_us: int, conver
 
     reading = observed if isinstance(observed, Reading) else None
     if reading:
-        state = third_values.after_reading(state, reading)
+        state = third_values.after_reading(state, reading, now_us)
         state = _after_reading(_after_others_asked(state, wanted, reading, now_us), wanted, reading, now_us)
     else:
         state = _after_no_reading(state, now_us)
@@ -150,7 +150,8 @@ def choose(state: State, wanted: Wanted, observed: Observed, now_us: int, conver
             state = state._replace(pending=replace(state.pending, saved=True))
         arms, restore = [], _blind_restore(state, wanted, now_us)
 
-    due = (Change(values, restart=_restart_for(state, wanted, values)) for values in (restore, *arms))
+    ready = (each for each in arms if not third_values.waits_for_others(state, each, now_us, converges_us))
+    due = (Change(values, restart=_restart_for(state, wanted, values)) for values in (restore, *ready))
     changes = [change for change in due if _needs_writing(state, change)]
     if reading and state.pending.saved and not state.pending.to_restore(reading):
         changes.insert(0, SAVE)

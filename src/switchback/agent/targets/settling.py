@@ -10,6 +10,10 @@ schedule/turnover.py says how many turnovers a flip needs. Here they are counted
    cache takes in no new keys, since it then stays as it is.
 4. After the washout, a cache that has not had its turnovers is not vouched for, until it has.
 5. An earlier agent may just have flipped it, so the first reading counts as a flip.
+6. A replica has its primary's keys, and a cache that has had no lookup since the flip has served none.
+   Neither is waited for, and time in which a cache is not used is no part of its turnover.
+7. A change of the limit alone garbles nothing, so one turnover does. A larger cache may take far longer for
+   more than the one on control, from which the file's times came.
 """
 
 from collections import deque
@@ -42,6 +46,8 @@ class _Mark(NamedTuple):
     at_us: int
     evicted: int = 0
     added: int = 0
+    used_us: int = 0
+    """The time between readings that had a lookup or a new key."""
     by_room: float = 0
     by_expiry: float = 0
     most_by_expiry: float = 0
@@ -50,13 +56,15 @@ class _Mark(NamedTuple):
         expired = min(self.by_expiry - earlier.by_expiry, self.most_by_expiry - earlier.most_by_expiry)
         return self.by_room - earlier.by_room + expired
 
-    def after(self, before: Contents, now: Contents, at_us: int) -> "_Mark":
+    def after(self, before: Contents, now: Contents, at_us: int, had_lookups: bool) -> "_Mark":
         held, evicted = max(before.held, now.held, 1), now.evicted - before.evicted
         lives = (at_us - self.at_us) / (2 * now.left_us) if now.left_us and 2 * now.expiring > held else 0
+        added = max(0, now.held - before.held + evicted + now.expired - before.expired)
         return _Mark(
             at_us,
             self.evicted + evicted,
-            self.added + max(0, now.held - before.held + evicted + now.expired - before.expired),
+            self.added + added,
+            self.used_us + (at_us - self.at_us) * bool(added or had_lookups),
             self.by_room + (now.held - before.held + evicted) / held,
             self.by_expiry + (now.expired - before.expired) / held,
             self.most_by_expiry + lives,
@@ -79,12 +87,15 @@ class Settling:
         if not (contents := reading.contents):
             return
         if last and last.contents and _counts_on(last, reading):
-            self._now = self._now.after(last.contents, contents, now_us)
+            self._now = self._now.after(last.contents, contents, now_us, last.usage != reading.usage)
         else:
             self._now = self._now._replace(at_us=now_us)
         if not last or _shaping(last) != _shaping(reading):
             self._flip = self._now
-        if self._now.evicted > evicted:
+        if reading.standby:
+            self._window.clear()
+            self._evicted_us = None
+        elif self._now.evicted > evicted:
             if not self._evicts:  # The time in which it was idle, or filled up, says nothing of its turnover.
                 self._window.clear()
             self._evicted_us = now_us
@@ -104,7 +115,7 @@ class Settling:
             return Turnover(contents.shaped_by)
         turnovers = max(self._now.turnovers_since(first), 1 / max(contents.held, 1))
         return Turnover(
-            contents.shaped_by, min(round((self._now.at_us - first.at_us) / turnovers), _NEVER_US)
+            contents.shaped_by, min(round((self._now.used_us - first.used_us) / turnovers), _NEVER_US)
         )
 
     def unsettled(
@@ -118,22 +129,25 @@ class Settling:
             if (decision := decisions.get(grant.name)) and (stamp := decision.stamp):
                 run = next((each for each in grant.runs if each.version == stamp.version), None)
                 in_block_us = now_us - grant.start_us - stamp.block * grant.block_us
-                if run and _changes(run, contents) and self._lacks_turnovers(run, in_block_us):
+                if run and self._lacks_turnovers(run, contents, in_block_us):
                     yield grant.name
 
     def _is_shaped(self, contents: Contents) -> bool:
         has_evicted = self._now.evicted > self._flip.evicted
         is_short_of_room = has_evicted or (contents.is_full and self._evicts) or self._is_refilling
-        return is_short_of_room and self._takes_in_keys
+        return is_short_of_room and self._takes_in_keys and self._now.used_us > self._flip.used_us
 
     @property
     def _takes_in_keys(self) -> bool:
         return self._now.added > self._window[0].added
 
-    def _lacks_turnovers(self, run: GrantedRun, in_block_us: int) -> bool:
+    def _lacks_turnovers(self, run: GrantedRun, contents: Contents, in_block_us: int) -> bool:
+        if not (changed := _changed_by(run, contents)):
+            return False
         washout_us, settles_us = run.waits_us
         is_taken_as_settled = settles_us <= max(washout_us, self._now.at_us - self._flip.at_us)
         needed = SETTLING_TURNOVERS if is_taken_as_settled else WASHOUT_TURNOVERS
+        needed = 1 if changed.issubset(contents.sized_by) else needed
         return in_block_us >= washout_us and self._now.turnovers_since(self._flip) < needed
 
     @property
@@ -162,6 +176,6 @@ def _shaping(reading: Reading) -> Settings:
     return among(reading.contents.shaped_by if reading.contents else (), reading.values)
 
 
-def _changes(run: GrantedRun, contents: Contents) -> bool:
+def _changed_by(run: GrantedRun, contents: Contents) -> set[str]:
     control, *others = (among(contents.shaped_by, arm) for arm in run.settings)
-    return any(not arm.items() <= control.items() for arm in others)
+    return {name for arm in others for name, value in arm.items() if control.get(name) != value}

@@ -85,6 +85,8 @@ class State(NamedTuple):
     overwrite: Overwrite | None = None
     shown: Settings = {}  # noqa: RUF012
     """The last value that was read of each setting, unless the target says what it was asked for."""
+    hidden: dict[str, int] = {}  # noqa: RUF012
+    """The settings that read as null, though by no write of this agent's, and since when."""
     proven: dict[str, tuple[Any, ...]] = {}  # noqa: RUF012
     """By setting, the treatments that have read back as they were written."""
     untried: frozenset[str] = frozenset()

@@ -66,6 +66,8 @@ class Contents(NamedTuple):
     """These two count from when `Usage` does."""
     is_full: bool = False
     """It has little room left under its limit."""
+    sized_by: tuple[str, ...] = ()
+    """Those of the settings that only set that limit."""
 
 
 class Reading(NamedTuple):

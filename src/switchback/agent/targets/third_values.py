@@ -8,6 +8,8 @@
    has read back, or at the first reading after the write broke off. That setting is then known to wander.
 3. A setting that wanders is the agent's, whatever it shows, while it is changing.
 4. Once a third value has given way to an arm's, a part of either may still serve. So it is written again.
+5. A setting that reads as null, by no write of the agent's, may be on its way to a third value. No write
+   passes its old value on. The schedule's writes first wait for it to show, for as long as a change may take.
 """
 
 from typing import Any
@@ -19,11 +21,15 @@ from switchback.agent.targets.target import Reading, among
 from switchback.node.stamper import Settings
 
 
-def after_reading(state: State, reading: Reading) -> State:
+def after_reading(state: State, reading: Reading, now_us: int) -> State:
     pending, writes, unsettled = state.pending, dict(state.writes), state.settings_in(*UNSETTLED)
     shown = {name: value for name, value in (reading.values | reading.asked).items() if value is not None}
     proven = {name: its for name, its in state.proven.items() if name in pending.control}
     untried, wandering = set(state.untried & unsettled), set(pending.wandering)
+    explained = (state.shown.keys() | pending.control.keys()) - state.hidden.keys() if unsettled else set()
+    hidden = {
+        name: state.hidden.get(name, now_us) for name in reading.values.keys() - shown.keys() - explained
+    }
     for name, value in among(pending.control, shown).items():
         ours = pending.values_of(name)
         same = [each for each in ours or () if reading.means(value, each)]
@@ -42,6 +48,7 @@ def after_reading(state: State, reading: Reading) -> State:
         pending=replace(pending, wandering=tuple(sorted(wandering))),
         writes=writes,
         shown=state.shown | among(shown.keys() - reading.asked.keys(), shown),
+        hidden=hidden,
         proven=proven,
         untried=frozenset(untried),
         broken_off=frozenset(),
@@ -78,4 +85,10 @@ def standing(state: State, values: Settings) -> Settings:
     control, on_their_way = state.pending.control, state.settings_in(Phase.CONVERGING, Phase.SERVING)
     known = control | state.shown | among(state.settings_in(Phase.UNFINISHED), control)
     known |= {name: state.writes[name].values[name] for name in on_their_way}
-    return among(known.keys() - values.keys(), known)
+    return among(known.keys() - values.keys() - state.hidden.keys(), known)
+
+
+def waits_for_others(state: State, values: Settings, now_us: int, converges_us: int) -> bool:
+    return any(
+        now_us < from_us + converges_us for name, from_us in state.hidden.items() if name not in values
+    )

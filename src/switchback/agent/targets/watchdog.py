@@ -78,7 +78,8 @@ class Duty(msgspec.Struct, frozen=True):
     claimed: frozenset[str] = frozenset()
     """Settings that may show the agent's last write as a third value."""
     shown: Settings = {}
-    """As in `State`."""
+    hidden: frozenset[str] = frozenset()
+    """These two are as in `State`."""
 
 
 class _Beat(msgspec.Struct, array_like=True):
@@ -165,7 +166,9 @@ class _Restorer:
         self._orders = orders
         self._state_dir = StateDir(Path(orders.state_dir))
         self._target = orders.spec.open()
-        self._state = State(shown=duty.shown, untried=duty.claimed).inheriting(duty.pending, duty.unseen)
+        self._state = State(
+            shown=duty.shown, hidden=dict.fromkeys(duty.hidden, 0), untried=duty.claimed
+        ).inheriting(duty.pending, duty.unseen)
         self._reached, self._is_shared = duty.reached, duty.is_shared
         self._down = False
         self._problem = ""

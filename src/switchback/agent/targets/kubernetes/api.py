@@ -132,10 +132,18 @@ class Api:
             raise ApiError(request=response.request, response=response)
         return msgspec.json.decode(response.content, type=Json)
 
-    def write(self, ref: Ref, values: Callable[[Json], Mapping[Path, Any]], *, dry_run: bool = False) -> Json:
+    def write(
+        self,
+        ref: Ref,
+        values: Callable[[Json], Mapping[Path, Any]],
+        check: Callable[[Json], None] = lambda tried: None,
+        *,
+        dry_run: bool = False,
+    ) -> Json:
         """`values` is given the object as it stands, and again if somebody else changes that first.
 
         Its fields keep their managers. A dry run first shows which of them the write would take.
+        `check` is given what that run would store, and may raise.
         """
         tried_on, loan = None, ownership.Loan()
         while True:
@@ -146,6 +154,7 @@ class Api:
             with _unless_changed():
                 if tried_on != (wanted, owners := ownership.owners(whole)):
                     tried = self._patch(ref, whole, changed, dry_run=True)
+                    check(tried)
                     if dry_run:
                         return tried
                     tried_on, loan = (wanted, owners), ownership.taken(whole, tried)

@@ -94,6 +94,12 @@ class KubernetesObject(ABC):
         ]:
             raise ThirdValueError(third)
 
+    def _refuse_rewritten(self, change: Change, tried: Json) -> None:
+        """A treatment that admission stores as another value would pass for somebody else's, and stay."""
+        for name, value in () if change.is_control else change.values.items():
+            if not names.means(stored := self._field(self.settings[name], tried).read(tried), value):
+                raise TargetError(f"the API server would store {value!r} as {stored!r}, so write that")
+
     def refusal(self, values: Settings) -> str | None:
         def try_them() -> str:
             self._write(Change(values), dry_run=True)
@@ -157,7 +163,7 @@ class KubernetesObject(ABC):
             self._refuse_third_values(change, fields, whole)
             return found | self._marks(change)
 
-        return self.api.write(self.ref, paths, dry_run=dry_run)
+        return self.api.write(self.ref, paths, partial(self._refuse_rewritten, change), dry_run=dry_run)
 
 
 class Template(KubernetesObject):
@@ -203,7 +209,8 @@ class Template(KubernetesObject):
                 if value != control
             )
 
-        self._workloads[0].roll(change, values, self._marks(change), had_treatment, dry_run=dry_run)
+        check = partial(self._refuse_rewritten, change)
+        self._workloads[0].roll(change, values, self._marks(change), had_treatment, check, dry_run=dry_run)
 
 
 class Autoscaler(KubernetesObject):

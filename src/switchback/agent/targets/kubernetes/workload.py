@@ -131,6 +131,7 @@ class Workload(Followed):
         values_for: Callable[[Json], Values],
         more: Mapping[Path, Any],
         had_treatment: Callable[[Pod], bool],
+        check: Callable[[Json], None] = lambda tried: None,
         *,
         dry_run: bool,
     ) -> None:
@@ -149,7 +150,7 @@ class Workload(Followed):
                 for field, value in values.items()
             }
 
-        whole = self._api.write(self.ref, paths, dry_run=dry_run)
+        whole = self._api.write(self.ref, paths, check, dry_run=dry_run)
         if change.is_control and self.ref.kind == STATEFUL_SET:
             self._delete_broken_pods(whole, had_treatment)
 

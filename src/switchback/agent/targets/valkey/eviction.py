@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 from switchback.agent.targets.valkey.keys import Keys
 
-POLICY, LIMIT = "maxmemory-policy", "maxmemory"
+POLICY, LIMIT, BACKLOG = "maxmemory-policy", "maxmemory", "repl-backlog-size"
 _REACHES = {"noeviction": "no key", "volatile": "only keys with an expiry", "allkeys": "any key"}
 _NO_KEYS = "used_memory_startup", "used_memory_scripts", "mem_clients_normal", "mem_cluster_links"
 """These count against the limit, as the replication backlog does."""
@@ -32,6 +32,8 @@ class Memory(NamedTuple):
     """Of those, what is not keys."""
     lasting_keys: int = 0
     """Those with no expiry."""
+    backlog_bytes: int = 0
+    """Of the fixed ones. 0 while it has no backlog."""
 
     @staticmethod
     def of(info: Mapping[str, Any], keys: Keys) -> "Memory":
@@ -44,12 +46,18 @@ class Memory(NamedTuple):
             info["used_memory"] - info["mem_not_counted_for_evict"] + backlog_bytes - held_bytes,
             backlog_bytes + sum(info.get(name, 0) for name in _NO_KEYS),
             keys.held - keys.expiring,
+            backlog_bytes,
         )
 
     def under(self, parameters: Mapping[str, str]) -> "Memory":
         """A value that the server would refuse changes nothing."""
         policy, limit = parameters.get(POLICY, ""), parameters.get(LIMIT, "")
+        size = parameters.get(BACKLOG, "")
+        backlog_bytes = int(size) if size.isdecimal() and self.backlog_bytes else self.backlog_bytes
         return self._replace(
+            used_bytes=self.used_bytes + backlog_bytes - self.backlog_bytes,
+            fixed_bytes=self.fixed_bytes + backlog_bytes - self.backlog_bytes,
+            backlog_bytes=backlog_bytes,
             policy=policy if policy.split("-")[0] in _REACHES else self.policy,
             limit_bytes=int(limit) if limit.isdecimal() else self.limit_bytes,
         )
@@ -70,12 +78,16 @@ def loss(control: Memory, arm: Memory) -> str:
         own, other = (list(_REACHES.values())[each.reach] for each in (arm, control))
         return f"{arm.policy} may evict {own}, and control's {control.policy} evicts {other}"
     had_bytes = control.room_bytes
-    if not (arm.reach and 0 < arm.limit_bytes < had_bytes):
+    left_bytes = arm.limit_bytes - (arm.fixed_bytes - control.fixed_bytes)
+    if not (arm.reach and arm.limit_bytes and left_bytes < had_bytes):
         return ""
-    kept_bytes, why = arm.fixed_bytes, f"{arm.fixed_bytes:,} of those hold no keys"
+    kept_bytes, why = control.fixed_bytes, f"{arm.fixed_bytes:,} of those hold no keys"
     if arm.policy.startswith("volatile") and arm.lasting_keys:
-        kept_bytes, why = arm.used_bytes, f"keys with no expiry may take up to {arm.used_bytes:,} of those"
-    if 2 * (arm.limit_bytes - kept_bytes) >= had_bytes - kept_bytes:
+        kept_bytes, why = (
+            control.used_bytes,
+            f"keys with no expiry may take up to {arm.used_bytes:,} of those",
+        )
+    if 2 * (left_bytes - kept_bytes) >= had_bytes - kept_bytes:
         return ""
     return (
         f"a maxmemory of {arm.limit_bytes:,} bytes could evict most of control's {had_bytes:,}, since {why}"

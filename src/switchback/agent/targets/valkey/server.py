@@ -178,6 +178,7 @@ class Valkey:
         resets = self._count_resets(info)
         memory = eviction.Memory.of(info, keys := Keys.of(info))
         shaped_by = tuple(name for name, each in self._parameters.items() if each.lower() in _EVICTION)
+        sized_by = tuple(name for name, each in self._parameters.items() if each.lower() == eviction.LIMIT)
         return Reading(
             values={name: found[parameter] for name, parameter in self._parameters.items()},
             instance=info["run_id"],
@@ -186,7 +187,7 @@ class Valkey:
             saves=saves if path else None,
             is_atomic=True,
             usage=Usage(info["keyspace_hits"], info["keyspace_misses"], resets),
-            contents=keys.as_contents(info, shaped_by),
+            contents=keys.as_contents(info, shaped_by)._replace(sized_by=sized_by),
             standby=info["role"] != "master",
             local=self._is_direct(info),
             stops_alone=bool(info.get("cluster_enabled")) and found.get(_READS_WHEN_DOWN) == "no",
