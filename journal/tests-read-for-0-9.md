@@ -38,6 +38,9 @@ that wait, and the news that the pod was ready could come afterwards. With that 
 | `agent/test_crashes.py`, `contracts/targets/test_manual.py` | They give the same short times themselves, since the manual no longer does. |
 | `agent/kubernetes/test_objects.py`, `agent/kubernetes/shop.py` | A write of control names what it replaces, as the agent's do. The checks are the same. |
 | `analysis/test_served.py`, `analysis/test_served_halt.py`, `analysis/test_served_labels.py`, `analysis/test_served_verdicts.py`, `deploy/test_missing_disk.py`, `node/processes.py`, `observe/test_openapi.py`, `schedule/test_forecast.py`, `schedule/test_live.py`, `server/test_split_live.py`, `benchmarks/bulk.py`, `benchmarks/relay.py`, `verification/harness/creating.py` | The server chooses the start, or no command has to begin within the lead. The checks are the same. |
+| `halting/test_a_hundred_experiments.py` | Its lead of 40 s is now reckoned from how long the first ten creations take. That is set-up, and the faults, limits and deadlines are the same. It also waits for every stamp to be confirmed. |
+| `halting/test_harm_in_an_outage.py`, `halting/test_no_quorum.py`, `server/test_workers.py` | They list processes afresh. The first two now also demand that an etcd was found to stop. |
+| `halting/test_limits.py` | More files are refused. The case of a limit in percent moved to a metric of another name, since `error` is always 0 or 1. |
 | `agent/rig.py`, `reports/test_commands.py`, `storage/waiting.py`, `verification/harness/waiting.py` | The deadlines are the same. |
 | `agent/kubernetes/test_example.py`, `agent/series/test_central_example.py`, `agent/series/test_cost.py`, `agent/series/test_large_inputs.py`, `agent/test_lost_track.py`, `deploy/test_disasters.py`, `deploy/test_silent_member.py`, `fleet/test_demo.py`, `fleet/test_live.py`, `halting/test_pause_live.py`, `relay/test_example.py`, `test_getting_started.py` | Each limit is written with `Limit`, and has the same size. |
 | `agent/series/test_halt_undone.py`, `agent/test_doubts.py`, `agent/test_valkey_rules.py`, `agent/test_vouching.py`, `backup/test_copies.py`, `node/test_copied_spools.py`, `reports/logs.py`, `reports/test_other_experiments.py`, `reports/test_reader.py`, `web/test_agreement.py`, `wire/arrays.txt`, `benchmarks/audit.py`, `verification/simulation/rebuilds.py` | They follow a name, a message or a format that changed. |
@@ -45,10 +48,10 @@ that wait, and the news that the pod was ready could come afterwards. With that 
 
 ## Stricter, or only added to
 
-- These wait for every node's stamp, or check more: `agent/test_control_returns.py`, `agent/test_python.py`, `deploy/test_regions.py`, `halting/test_a_hundred_experiments.py`, `halting/test_limits.py`,
+- These wait for every node's stamp, or check more: `agent/test_control_returns.py`, `agent/test_python.py`, `deploy/test_regions.py`,
   `halting/test_reader_faults.py`, `node/test_real_faults.py`, `upgrade/make_stored.py`, `upgrade/test_stored.py` and `verification/promise_check/tripwire.py`.
 - These gained cases: `agent/kubernetes/test_agent.py`, `agent/test_evictions.py`, `agent/test_native_middleware.py`, `analysis/test_files.py`, `contracts/sources/test_set_ups.py`,
-  `contracts/sources/test_sources.py`, `halting/test_blind_spots.py`, `halting/test_halting_verdict.py`, `ledger/test_measured_apps.py`, `ledger/test_older_formats.py`, `node/test_provider.py`,
+  `contracts/sources/test_sources.py`, `halting/test_blind_spots.py`, `halting/test_halting_verdict.py`, `ledger/test_measured_apps.py`, `ledger/test_older_formats.py`, `node/test_provider.py`, `node/test_serving.py`,
   `relay/test_serving.py`, `reports/test_briefs.py`, `test_get_tool.py` and `upgrade/test_rolling.py`.
 
 ## The features that were taken out
@@ -66,7 +69,8 @@ Some tests of 0.8.0 had lost their names before e066e9f5, which was outside this
 
 ## The new tests on the wall clock
 
-They were read against [the five rules](../verification/README.md). Those of the relay, the spool, the provider, Valkey and Kubernetes then ran at least six times each, on 32 cores with a load of 50 to 80, and never failed.
+They were read against [the five rules](../verification/README.md). Those of the relay, the spool, the provider, Valkey and Kubernetes then ran six to ten times each, on 32 cores with a load of 50 to 80.
+The last few to be added ran three times, or were only read. Two cases failed once, in a run beneath which the code was updated, so that an old test met the new product. Their successors passed eight runs of eight.
 `relay/test_serving.py` demands spans with no gap at all, so its vouches were also watched through 10 s of one-second blocks. They had no gap, and always reached past the watermark.
 
 One older test still fails by chance. `test_the_best_of_three_policies_wins_and_ships_though_a_server_is_killed` demands a verdict that two checks withhold in about 1 run of 40, as [its author reckons](steady-ci.md).
