@@ -12,4 +12,6 @@ It held fixes, a new commit path, renames and a shorter manual, which we need. I
 The commits whose subjects begin with "Take out" are those. Revert them in the opposite order, since some features use others.
 Their entries in this journal stay, for what was tried and what failed.
 
+Removing them by whole changes against 0.8.0 broke about 45 tests of other things, and dropped one rule about the coin that 0.8.0 has. Those were put back.
+
 None of these features was ever released, so no stored data has their fields, and they need no migration.
