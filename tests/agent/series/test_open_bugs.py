@@ -1,11 +1,22 @@
 """Open bugs of measuring with existing metrics. Each case that fails has a twin without its trigger."""
 
+import aiohttp
 import pytest
 from aiohttp.test_utils import make_mocked_request
+from yarl import URL
 
+from switchback.agent.central.queries import selectors_for
+from switchback.agent.central.store import Store
+from switchback.agent.central.stored import Matrix
 from switchback.agent.series.exposition import parse_exposition
 from switchback.agent.series.receiver import _line_of
-from tests.agent.series.meters import ERROR, Bench, T, rules, us
+from switchback.analysis.inputs.absences import Absences, absences_of
+from switchback.errors import UnavailableError
+from switchback.ledger.seal import LATEST_FORMAT, Death, Deaths, Seal
+from switchback.schedule.plan import BlockPlan
+from switchback.wire.series import SeriesRule
+from switchback.wire.stamp import Arm
+from tests.agent.series.meters import ERROR, Bench, S, T, rules, us
 from tests.agent.series.test_central_meter import TIMES
 from tests.agent.series.test_central_meter import Bench as CentralBench
 
@@ -94,3 +105,36 @@ def test_good_samples_after_a_hole_in_the_store_all_count(hole_from_s):
 )
 def test_an_export_straight_from_an_sdk_is_known_by_its_connection(user_agent):
     assert _line_of(make_mocked_request("POST", "/v1/metrics", {"User-Agent": user_agent})) is not None
+
+
+@pytest.mark.parametrize(
+    "read_s",
+    [98, open_bug(88, reason="A death is taken to come within one batch of the last sign of life.")],
+)
+def test_a_crash_between_readings_on_both_sides_of_a_flip_may_be_the_next_arms(read_s):
+    """The process is read every 15 s, and control's block ends at 100 s."""
+    plan = BlockPlan("e", 0, 1, Arm.CONTROL, us(0), us(100), 10 * S, S, 60 * S, ("error",))
+    deaths = Deaths(1, (Death("agent", "shop", us(read_s), us(read_s + 15)),), 0)
+    seal = Seal("a", plan, us(130), (1,), (), (), (), {}, {}, format=LATEST_FORMAT, deaths=deaths)
+    absences = Absences(*absences_of(seal, 1000))
+    assert (absences.fell_silent, absences.fell_silent_near_end) == (1, 1)
+
+
+@pytest.mark.parametrize(
+    "histograms", [12, open_bug(24, reason="All of a cluster's names are in one selector, in the URL.")]
+)
+async def test_a_query_for_many_metrics_fits_a_proxys_limit_of_8_kib(histograms, monkeypatch):
+    urls = []
+
+    async def unreachable(_session, _method, url, params=None, **_):
+        urls.append(URL(url).update_query(params or {}))
+        raise aiohttp.ClientConnectionError
+
+    monkeypatch.setattr(aiohttp.ClientSession, "_request", unreachable)
+    names = (f"shop_part_{number}_http_server_request_duration_seconds" for number in range(histograms))
+    wanted = rules(*(SeriesRule(name, name, "", 1.0, None) for name in names))
+    async with Store("http://127.0.0.1:9090") as store:
+        for selector in selectors_for(wanted, "cluster", "a", {}):
+            with pytest.raises(UnavailableError):
+                await store.ask("query", {"query": f"{selector}[60s]"}, Matrix)
+    assert max(len(each.raw_path_qs) for each in urls) < 8192
