@@ -1,0 +1,187 @@
+"""Open bugs in pauses and halts, each beside the case that is right."""
+
+import asyncio
+import json
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from aiohttp import StreamReader
+from aiohttp.test_utils import make_mocked_request
+from msgspec import to_builtins
+from msgspec.structs import replace
+
+from switchback.analysis.results import results
+from switchback.api.credentials import token_hash
+from switchback.api.status import ServerStatus
+from switchback.node import halt_file
+from switchback.schedule import changes
+from switchback.schedule.pauses import Pause
+from switchback.schedule.versions import ExperimentRecord
+from switchback.server.catalog.scope import Scope
+from switchback.server.halting.halt_status import HaltStatus, UnconfirmedTarget
+from switchback.server.halting.halt_store import HaltDisk
+from switchback.server.http import status
+from switchback.server.results.owners import SelfReport
+from tests.analysis import worlds
+from tests.schedule.served import TOKENS, application
+from tests.schedule.test_pause_api import ALERT, notification, where
+from tests.schedule.world import S, experiment
+from verification.calibration.estimator import panel_of
+
+EARLIER, LATER = ALERT, ALERT | {"labels": {"alertname": "Errors"}, "startsAt": "2027-01-15T09:00:00Z"}
+
+
+class OpenBugError(Exception):
+    """Only a test's last check raises it, so a broken set-up is no expected failure."""
+
+
+def expect(is_right, found):
+    if not is_right:
+        raise OpenBugError(found)
+
+
+def bug(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=OpenBugError, reason=reason))
+
+
+def submission(name, *clusters, **more):
+    planned = experiment(name=name, weights=dict.fromkeys(clusters, 1.0), control={}, treatment={}, **more)
+    return {"experiment": to_builtins(planned)}
+
+
+@pytest.fixture
+async def ask(world, tmp_path, monkeypatch):
+    """The real routes, with no socket and no disk."""
+
+    async def saved(_):
+        return True
+
+    monkeypatch.setattr(HaltDisk, "save", saved)
+    app = application(world, tmp_path)
+    app.freeze()
+
+    async def ask(path, body=None, token=TOKENS["admin"]):
+        sent = b"" if body is None else json.dumps(body).encode()
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        headers["Content-Length"] = str(len(sent))
+        payload = StreamReader(Mock(), 2**16, loop=asyncio.get_running_loop())
+        payload.feed_data(sent)
+        payload.feed_eof()
+        request = make_mocked_request("POST" if sent else "GET", path, headers, app=app, payload=payload)
+        answer = await app._handle(request)
+        assert answer.status == 200, answer.body
+        return answer.status, json.loads(answer.body)
+
+    await ask("/v1/experiments", submission("shared", "eu-1", "us-1"))
+    await ask("/v1/experiments", submission("us", "us-1", "us-2"))
+    await ask("/v1/credentials", {"sha256": token_hash("eu"), "role": "halt", "clusters": ["eu-*"]})
+    return ask
+
+
+@pytest.mark.parametrize("pattern", ["*", bug("eu-*", "A team's halt checks only its own clusters.")])
+async def test_a_halt_is_not_confirmed_while_any_cache_is_on_treatment(world, monkeypatch, pattern):
+    catalog = world.server()
+    await catalog.create(experiment(weights={"eu-1": 1.0, "us-1": 1.0}), "ann", "made")
+    world.now_us += 20 * S
+    await catalog.halt("eviction")
+    world.now_us += 200 * S  # Every lease has ended.
+    cache = UnconfirmedTarget("valkey", ["policy"], has_agent=False, failure="")
+    report = SelfReport(
+        ServerStatus(name="one", up=True, dir="", pids=[], shards=["eu-1", "us-1"]),
+        halt_statuses=[HaltStatus("eu-1", [], [], 0, []), HaltStatus("us-1", [cache], [], 0, [])],
+    )
+    monkeypatch.setattr(status, "get", lambda path, handler: (path, handler))
+    monkeypatch.setattr(status, "caller", lambda _: Mock(scope=Scope((pattern,))))
+    routes = status.routes(Mock(catalog=catalog), Mock(reports=AsyncMock(return_value=[report])), None)
+    exposure = dict(each for each in routes if type(each) is tuple)["/v1/experiments/{name}/exposure"]
+    expect(await exposure(Mock(match_info={"name": "eviction"})), "Nothing is said to be on treatment.")
+
+
+@pytest.mark.parametrize("folder", ["tmp", bug("relay", "A relay looks only in its own folder.")])
+def test_the_manuals_halt_file_is_seen_from_any_folder(tmp_path, monkeypatch, folder):
+    """A relay makes its `HaltFile` with its own folder. Here `tmp` stands for /var/tmp."""
+    monkeypatch.setattr(halt_file, "spool_root", lambda given: given or tmp_path / "tmp")
+    monkeypatch.setattr(halt_file, "MACHINE_PATH", tmp_path / "absent")
+    (tmp_path / "tmp").mkdir()
+    (tmp_path / "tmp" / "switchback-halt").touch()
+    expect(halt_file.HaltFile(tmp_path / folder).present(), "It sees no halt file.")
+
+
+@pytest.mark.parametrize("name", ["shared", bug("us", "A pause is stored only where its pattern matches.")])
+async def test_a_cluster_that_an_edit_adds_stays_paused(ask, name):
+    await ask("/v1/pause", {"clusters": ["eu-*"]})
+    clusters = ("eu-1", "us-1") if name == "shared" else ("us-1", "us-2")
+    await ask(f"/v1/experiments/{name}/edit", submission(name, *clusters, "eu-2"))
+    paused = await where(ask)
+    expect(paused[name] == [["eu-*"]], paused)
+
+
+@pytest.mark.parametrize("first", [3.0, bug(1.0, "A request is remembered only if it changed something.")])
+async def test_a_repeated_apply_undoes_no_later_edit(ask, first):
+    def weighing(weight, request):
+        body = submission("us", "us-1", "us-2") | {"request": request}
+        body["experiment"]["weights"]["us-2"] = weight
+        return body
+
+    await ask("/v1/experiments/us/apply", weighing(first, "once"))
+    await ask("/v1/experiments/us/apply", weighing(2.0, "later"))
+    _, before = await ask("/v1/experiments/us")
+    await ask("/v1/experiments/us/apply", weighing(first, "once"))
+    _, after = await ask("/v1/experiments/us")
+    expect(after["version"] == before["version"], (before["version"], after["version"]))
+
+
+@pytest.mark.parametrize("new", [LATER, bug(EARLIER, "Only a group's latest alert is remembered.")])
+async def test_a_new_alert_pauses(ask, new):
+    await ask("/v1/alertmanager", notification(EARLIER if new is LATER else LATER))
+    await ask("/v1/resume", {})
+    await ask("/v1/alertmanager", notification(EARLIER, LATER))
+    paused = await where(ask)
+    expect(all(paused.values()), paused)
+
+
+@pytest.mark.parametrize("left", [LATER, bug(EARLIER, "Only a group's latest alert is remembered.")])
+async def test_an_alert_that_ends_does_not_undo_a_resume(ask, left):
+    await ask("/v1/alertmanager", notification(EARLIER, LATER))
+    await ask("/v1/resume", {})
+    await ask("/v1/alertmanager", notification(left))
+    paused = await where(ask)
+    expect(not any(paused.values()), paused)
+
+
+@pytest.mark.parametrize("has_long", [False, bug(True, "Pauses of different clusters merge into one.")])
+def test_nothing_ships_after_eight_pauses_under_treatment(has_long):
+    plan = replace(worlds.experiment(4, 100, hold_us=0), settles_within_us=0)
+    sealed, (first, *_, last) = list(worlds.seals(plan)), sorted(plan.weights)
+    starts = sorted(one.plan.start_us for one in sealed if one.plan.arm == 1 and one.cluster == first)
+    pauses = [Pause(id=str(us), from_us=us + 1, until_us=us + plan.block_us // 2) for us in starts[:8]]
+    if has_long:
+        pauses.append(Pause(id="long", from_us=plan.start_us, until_us=plan.start_of(45), clusters=(last,)))
+    record = replace(ExperimentRecord.begin(plan), horizon=plan.blocks, pauses=tuple(pauses))
+    found = results(panel_of(sealed), record)
+    expect(found.verdict == "undecided", found.headline)
+
+
+@pytest.mark.parametrize("block", [1, bug(160, "A pause lasts until its server returns and stores it.")])
+def test_a_short_pause_that_no_seal_shows_does_not_hold_the_verdict_up(block):
+    """The only server that has heard of the pause stores it in that block."""
+    plan = replace(worlds.experiment(1, 100, hold_us=0), settles_within_us=0)
+    pause, back_us = Pause(id="a", from_us=plan.start_us, ends_us=plan.start_us + 5 * S), plan.start_of(block)
+    record = replace(ExperimentRecord.begin(plan), horizon=block + 1)
+    record = changes.without_spent_pauses(changes.pause(record, pause, back_us), back_us)
+    found = results(panel_of(list(worlds.seals(plan))), replace(record, horizon=plan.blocks))
+    expect(found.verdict == "better", found.headline)
+
+
+@pytest.mark.parametrize("name", ["us", bug("shared", "The answer holds the whole summary.")])
+async def test_a_teams_pause_shows_nothing_of_another_teams(ask, name):
+    await ask(f"/v1/experiments/{name}/pause", {"clusters": ["us-1"], "reason": "a private matter"})
+    _, answer = await ask("/v1/pause", {}, "eu")
+    expect("a private matter" not in str(answer), answer)
+
+
+@pytest.mark.parametrize("pattern", ["*-1", bug("eu-*", "A team lists only what is wholly its own.")])
+async def test_a_team_sees_the_experiment_that_runs_on_its_cluster(ask, pattern):
+    await ask("/v1/credentials", {"sha256": token_hash("team"), "role": "reader", "clusters": [pattern]})
+    _, answer = await ask("/v1/experiments", token="team")
+    expect("shared" in str(answer), answer)
