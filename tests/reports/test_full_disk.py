@@ -52,7 +52,8 @@ def fill_and_read(folder):
         until(lambda: time.time() > experiment.end_us / 1e6 and '"waiting": []' in cli("status", "--json"))
         subprocess.run(["cp", "/dev/zero", folder / "filler"], capture_output=True)
         until(lambda: "The disk of s1 is full" in "".join(json.loads(cli("status", "--json"))["problems"]))
-        assert cli("status").splitlines()[1].split()[:2] == ["s1", "full"]
+        shown = until(lambda: "The disk of s1 is full" in (text := cli("status")) and text)
+        assert shown.splitlines()[1].split()[:2] == ["s1", "full"], shown
         assert len(json.loads(cli("blocks", "e", "--json"))) == BLOCKS * len(CLUSTERS)
     finally:
         install.kill("s1")
