@@ -95,3 +95,9 @@ The kernel keeps that port for the minute before. Installs that an example or a 
 `reports/test_full_disk.py` waited until one call of `status` named the full disk, and demanded the row `full` from the next call. That failed once in a whole run at a load of about 100, and the test kept no output.
 Ten more runs stayed `full`. Holding the server still for 4 s makes one call say `down`, rightly, so a stall between the two calls is the likely cause. That is not proven.
 The test now reads the row from the same output that names the full disk, and prints that output if it fails. So it no longer shows that two calls in a row agree. Nobody but its author has read this change.
+
+## An archive that knew its boot
+
+Both 0.8.0 cases of `test_a_data_folder_opens_whole` began to fail, every time, about two hours after their archive was made. The archive held the boot id of the machine that made it.
+In that same boot the server rightly counted the real time since it had stopped, and not the age that the test sets on its wall clock. So it moved the horizon of the paused experiment, and the history no longer matched.
+The boot id in the archive's one heartbeat is now zeros, with its checksum to match, so it opens as after a reboot on every machine, as the older archives do. `make_stored.py` does the same for later ones. The test itself is unchanged.

@@ -7,12 +7,15 @@ secret goes in: both have only hashes of tokens, and the only tokens that are kn
 import inspect
 import json
 import os
+import sqlite3
 import subprocess
 import sys
 import tarfile
 import tempfile
 import time
+from contextlib import closing
 from pathlib import Path
+from zlib import crc32
 
 from msgspec.structs import replace
 
@@ -197,6 +200,18 @@ def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:
     return entry.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
 
 
+def forget_the_boot(data: Path) -> None:
+    """In the same boot a server counts the real time since it stopped, whatever its wall clock is set to."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_bytes().strip()
+    with closing(sqlite3.connect(data / "server/metadata.sqlite")) as database, database:
+        database.execute("PRAGMA journal_mode = PERSIST")
+        (value,) = database.execute("SELECT value FROM entries WHERE key = 'servers/s1'").fetchone()
+        assert boot in value
+        value = value.replace(boot, b"0" * len(boot))
+        database.execute("UPDATE entries SET value = ? WHERE key = 'servers/s1'", (value,))
+        database.execute("UPDATE checksums SET of_value = ? WHERE key = 'servers/s1'", (crc32(value),))
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         install = Install(Path(folder, "install"))
@@ -206,6 +221,7 @@ def main() -> None:
             assert seal.LATEST_FORMAT < 6 or command(install, "backup", Path(folder, "backup")).wait() == 0
         finally:
             install.kill("s1")
+        forget_the_boot(install.data("s1"))
         (install.data("s1") / "expected.json").write_text(json.dumps(expected))
         with tarfile.open(sys.argv[1], "w:gz") as archive:
             archive.add(install.data("s1"), "s1", filter=anonymous)
