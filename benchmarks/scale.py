@@ -70,6 +70,13 @@ def pinned(cores: int, together: bool = False) -> dict[str, list[str]]:
     return {f"s{n + 1}": ["taskset", "-c", ",".join(map(str, s))] for n, s in enumerate(shares) if s}
 
 
+def keep_off_servers(options: argparse.Namespace) -> None:
+    """The senders get the cores that no server is pinned to, if there are any."""
+    taken = options.cores * (1 if options.together else max([options.servers, *options.grow]))
+    if others := sorted(os.sched_getaffinity(0), reverse=True)[taken:]:
+        os.sched_setaffinity(0, others)
+
+
 def window(sent: bulk.Sent, marks: dict[int, Counter[str]], from_s: int, to_s: int) -> dict[str, Any]:
     """From the nearest samples. Those are never the same one, though a stall may have left few."""
     from_s = min(sorted(marks)[:-1], key=lambda second: abs(second - from_s))
@@ -115,6 +122,15 @@ def halt(load: bulk.Load, number: int) -> float:
     return due_s
 
 
+def kill(options: argparse.Namespace, install: Install) -> None:
+    if not options.all_down:
+        return install.kill(f"s{options.servers}")
+    back_s = time.time() + options.all_down
+    install.kill(*(server.name for server in install.manifest().servers))
+    time.sleep(max(0, back_s - time.time()))
+    install.up()
+
+
 def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
     client = Client(install.config)
     if options.down:
@@ -142,13 +158,13 @@ def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
             names = ["etcd", "server", *(server.name for server in install.manifest().servers)]
             marks[second] = Counter({name: meter.cpu_s(name) for name in names})
             if options.kill and second >= start_s + options.kill and not killed:
-                killed = pool.submit(install.kill, f"s{options.servers}")
+                killed = pool.submit(kill, options, install)
             if later and second >= later[0][0]:
                 growing.append(pool.submit(install.up, later.pop(0)[1]))
         for grown in growing:
             grown.result()
-        for halted in halting:
-            halted.result()
+        for done in [*halting, *filter(None, [killed])]:
+            done.result()
     sent = sending.result()
     reader.until_s = end_s
     record = sent.record
@@ -164,7 +180,7 @@ def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
     timed_from_s = start_s + (load.outage if load.backlog else options.settle)
     blocks = reader.blocks.values()
     delays_s = [block["delay_s"] for block in blocks if timed_from_s <= block["end_us"] / 1e6 <= end_s]
-    millions = record.total("recorded") / 1e6
+    millions, steps_s = record.total("recorded") / 1e6, range(start_s, end_s, 5)
     return {
         "problems": problems[:10],
         "start_s": start_s,
@@ -182,15 +198,18 @@ def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
         "wait_s": record.lengths_s("answer", start_s),
         "joining_s": record.lengths_s("joining", start_s),
         "halt_s": record.lengths_s("halt"),
+        "halt_after_connecting_s": record.lengths_s("halt_after_connecting"),
         "bytes_per_measurement_per_copy": sum(copies) / min(3, len(copies) - options.down) / millions / 1e6,
         "peak_server_mb": meter.peak_bytes / 1e6,
         "processes": {server.name: len(server.pids) for server in install.servers()},
         "caught_up_s": sent.caught_up_s,
         "million_each_s": [record.total("acknowledged", s, s + 1) / 1e6 for s in range(start_s, end_s)],
-        "reconnections_each_5_s": [record.total("reconnections", s, s + 5) for s in range(start_s, end_s, 5)],
+        "reconnections_each_5_s": [record.total("reconnections", s, s + 5) for s in steps_s],
         "sender_stall_s": sent.stall_s,
         "sender_cpu_s_per_million": sent.cpu_s / millions,
         "load_average": os.getloadavg()[0],
+        "worst_wait_each_5_s": [record.lengths_s("answer", s, s + 5).get("worst") for s in steps_s],
+        "worst_wait_s": record.lengths_s("answer", start_s).get("worst"),
     }
 
 
@@ -217,6 +236,7 @@ def parser(description: str) -> argparse.ArgumentParser:
     parser.add_argument(
         "--kill", type=int, default=0, help="the last server, this many seconds into the load"
     )
+    parser.add_argument("--all-down", type=int, default=0, help="--kill takes all, for so many seconds")
     parser.add_argument("--down", action="store_true", help="kill the last server before the load")
     parser.add_argument("--grow", type=bulk.whole_numbers, default=())
     parser.add_argument("--settle", type=int, default=10, help="seconds")
@@ -252,6 +272,7 @@ def show(figures: dict[str, Any], as_json: bool) -> None:
 def main() -> None:
     options = parser(__doc__).parse_args()
     with installed(options) as install:
+        keep_off_servers(options)
         figures = run(options, install)
     show(figures, options.json)
     if figures["problems"]:
