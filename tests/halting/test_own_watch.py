@@ -8,12 +8,14 @@ from msgspec.structs import replace
 
 from switchback.node.own_watch import HANDOVER_US, OwnWatch
 from switchback.schedule.grants import Schedule
+from switchback.schedule.versions import ExperimentRecord
+from switchback.server.watch.rules.suspending import Suspender
 from switchback.wire.batch import OwnSuspension, Rows
 from switchback.wire.messages import ExperimentGrant, Threshold
 from switchback.wire.stamp import Arm, Stamp, Status
 from tests.halting.test_after_incidents import beside_another, suspensions
 from tests.halting.test_suspending import LIMITED, PLAIN
-from tests.schedule.world import T0, S
+from tests.schedule.world import T0, S, experiment
 
 ERRORS, LATENCY = Threshold(1, "x", "lower", 0.011, 20), Threshold(1, "x", "lower", 200, 20)
 RATIO = Threshold(1, "x", "lower", 0.05, 20, "calls")
@@ -96,3 +98,35 @@ async def test_a_nodes_own_suspension_becomes_its_clusters_once_and_stands_in_th
     (one,) = suspensions(rig)
     assert one.trip.rule == rule
     assert one.by_node and one.until_us and rig.catalog.record_of("x").suspicion() == one
+
+
+@pytest.mark.parametrize(
+    ("threshold", "cut", "mean"),
+    [
+        (ERRORS, {"x": [0, 1] * 20}, 0.5),
+        (replace(ERRORS, better="higher", limit=0.98), {"x": [0, 0, 0, 1] * 10}, 0.25),
+        (RATIO, {"x": [400], "calls": [1000]}, 0.4),
+    ],
+)
+def test_a_node_tells_the_mean_that_it_measured(threshold, cut, mean):
+    watch, stamps = OwnWatch(), (Stamp("e", 1, 0, Arm.TREATMENT, Status.CONFIRMED),)
+    groups = [Rows(stamps, (), {name: array("d", values) for name, values in cut.items()})]
+    (told,) = (own for at in (10, 20) for own in watch.judge(grants_with(threshold), groups, at * S))
+    assert told.mean == pytest.approx(mean)
+
+
+@pytest.mark.parametrize("has_learned", [False, True])
+@pytest.mark.parametrize(
+    ("mean", "rule"), [(2000.0, "halt_above"), (300.0, "twice_as_bad"), (0.5, "halt_below")]
+)
+def test_what_the_node_measured_names_the_rule_whatever_the_watch_has_learned(has_learned, mean, rule):
+    metrics = {"m": replace(PLAIN, halt_above=900.0, halt_below=1.0)}
+    record = ExperimentRecord.begin(experiment(metrics=metrics, primary="m"))
+    suspender, now_us = Suspender(record.versions[0], T0), T0 + 5 * S
+    usual = np.zeros((3, len(record.experiment.weights), len(suspender.signals)))
+    if has_learned:
+        usual[:, :, [each.is_of_values for each in suspender.signals]] = [[[20_500]], [[1000]], [[1000]]]
+        suspender.monitor.thresholds.recall(usual)
+    suspender.own = {min(record.experiment.weights): OwnSuspension(record.name, 1, "m", now_us, mean)}
+    (one,) = suspender.look(record, np.zeros_like(usual), now_us).suspensions
+    assert one.by_node and one.trip.rule == rule

@@ -45,9 +45,11 @@ class OwnWatch:
         for grant in grants:
             for threshold in grant.thresholds:
                 arm = grant.name, threshold.arm
-                if arm not in self._left and self._is_broken(grant.name, threshold, groups, now_us):
+                if arm in self._left:
+                    continue
+                if (mean := self._mean_if_broken(grant.name, threshold, groups, now_us)) is not None:
                     self._left.add(arm)
-                    begun.append(OwnSuspension(*arm, threshold.metric, now_us))
+                    begun.append(OwnSuspension(*arm, threshold.metric, now_us, mean))
         return begun
 
     def note_heard(self, now_us: int) -> bool:
@@ -63,7 +65,9 @@ class OwnWatch:
             return grants
         return tuple(replace(each, suspended=True) if each.name in names else each for each in grants)
 
-    def _is_broken(self, name: str, threshold: Threshold, groups: Sequence[Rows], now_us: int) -> bool:
+    def _mean_if_broken(
+        self, name: str, threshold: Threshold, groups: Sequence[Rows], now_us: int
+    ) -> float | None:
         on_arm = (
             rows
             for rows in groups
@@ -75,12 +79,18 @@ class OwnWatch:
         if total > 0:
             self._excess[name, threshold] = _Excess(count, total, variance, before.since_us)
         goes_on = sum(each.total for each in parts) > 0 and now_us - before.since_us >= LEAST_HARM_US
-        return goes_on and count >= threshold.fewest and total > STANDARD_ERRORS * math.sqrt(variance)
+        if goes_on and count >= threshold.fewest and total > STANDARD_ERRORS * math.sqrt(variance):
+            return threshold.limit + _sign_of(threshold) * total / count
+        return None
+
+
+def _sign_of(threshold: Threshold) -> int:
+    return 1 if threshold.better == "lower" else -1
 
 
 def _excess_of(rows: Rows, threshold: Threshold) -> _Excess:
     values = [*filter(math.isfinite, rows.columns.get(threshold.metric, ()))]
-    total, sign = sum(values), 1 if threshold.better == "lower" else -1
+    total, sign = sum(values), _sign_of(threshold)
     if threshold.per:
         # A row holds many requests, so their spread is unknown. Take a count's, or else an exponential's.
         count = sum(filter(math.isfinite, rows.columns.get(threshold.per, ())))

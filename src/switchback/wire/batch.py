@@ -168,6 +168,8 @@ class OwnSuspension(msgspec.Struct, frozen=True, array_like=True, gc=False):
     metric: Label
     from_us: Instant
     """In fleet time. It lasts until the stream is in touch again, and its rows' stamps show how long."""
+    mean: float | None = None
+    """That it measured. It says whether the file's limit was broken, or only a nearer threshold."""
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):

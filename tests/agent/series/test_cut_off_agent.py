@@ -4,6 +4,8 @@ import json
 import signal
 from collections import Counter
 
+import pytest
+
 from tests.agent.rig import pool_agent
 from tests.agent.series.targets import text
 from tests.waiting import until
@@ -13,7 +15,8 @@ failed = { better = "lower", series = "failed", per = "asked", counter = "added"
 """
 
 
-def test_it_restores_control_within_a_minute_and_tells_the_servers_afterwards(rig, serve, install):
+@pytest.mark.parametrize("asked", [500, 2500], ids=["at once", "when the watch knows what is usual"])
+def test_it_restores_control_within_a_minute_and_tells_the_servers_afterwards(rig, serve, install, asked):
     counts, state = Counter(), {"harms": False}
 
     def pool_size():
@@ -25,7 +28,7 @@ def test_it_restores_control_within_a_minute_and_tells_the_servers_afterwards(ri
 
     cluster = rig.create(arms="control.pool_size = 4\ntreatment.pool_size = 16", metrics=(), table=TABLE)
     pool_agent(rig, cluster, "--scrape", serve(text(page)).address, "--scrape-every", "1s")
-    until(lambda: pool_size() == 16 and counts["asked"] >= 500)
+    until(lambda: pool_size() == 16 and counts["asked"] >= asked)
     install.send(signal.SIGSTOP, "s1")
     try:
         state["harms"] = True

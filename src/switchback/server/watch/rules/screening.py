@@ -18,6 +18,7 @@ from scipy.special import bdtrc
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.suspensions import Suspension
+from switchback.schedule.versions import ExperimentRecord
 from switchback.server.watch.rules.monitor import Cell
 from switchback.server.watch.rules.patience import FLIP_US, patience_us
 from switchback.server.watch.rules.probes import BLUR_US, age_us, lag_us
@@ -65,10 +66,10 @@ class ScreenSuspender(Suspender):
         is_over = now_us >= (one.until_us or 0) + max(rounds_us, FLIP_US)
         return "outlasted" if is_over and not (monitor.is_blind or monitor.suffering[cell]) else None
 
-    def _adopt_own(self, suspensions: list[Suspension], now_us: int) -> None:
+    def _adopt_own(self, record: ExperimentRecord, suspensions: list[Suspension], now_us: int) -> None:
         had, names = len(suspensions), list(self._experiment.arms)
         self.own = {at: own for at, own in self.own.items() if 0 < own.arm < len(names)}
-        super()._adopt_own(suspensions, now_us)
+        super()._adopt_own(record, suspensions, now_us)
         suspensions[had:] = [replace(one, candidate=names[one.arm]) for one in suspensions[had:]]
 
     def _suspend_if_due(self, suspensions: list[Suspension], now_us: int) -> None:

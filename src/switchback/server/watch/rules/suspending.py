@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from switchback.clock import SECOND_US
 from switchback.schedule.experiment import MINUTE_US
 from switchback.schedule.suspensions import Probe, Suspension, Trip
+from switchback.schedule.thresholds import thresholds_of
 from switchback.schedule.versions import ExperimentRecord, Version
 from switchback.server.watch.rules import neighbours, probes, silence
 from switchback.server.watch.rules.cells import Cells
@@ -29,6 +30,7 @@ from switchback.server.watch.rules.signals import Flags, Floats, signals_of
 from switchback.server.watch.rules.stages import RESUMING, TRANSITIONS, Event, moved, stage_of
 from switchback.spans import Span, Spans, common, length, union
 from switchback.wire.batch import OwnSuspension
+from switchback.wire.messages import Threshold
 
 LONGEST_WAIT_US = LASTING_S * SECOND_US
 """For harm to end. A meltdown may be slow to drain, and must not get its cause back meanwhile."""
@@ -143,7 +145,7 @@ class Suspender:
         if "" in proven or proven.keys() >= set(left):
             return Decision(tuple(suspensions), proven.get("") or proven[left[0]])
         had = len(suspensions)
-        self._adopt_own(suspensions, now_us)
+        self._adopt_own(record, suspensions, now_us)
         self._suspend_if_due(suspensions, now_us)
         if self.has_recalled and len(suspensions) == had:
             learning = to_learn_what_is_usual(self.signals, self.monitor, on_treatment, suspensions, now_us)
@@ -371,7 +373,7 @@ class Suspender:
         crept = probe.crept or (at_once and probe.rising_us >= FLIP_US)
         return _with(one, harm_us=harm_us, odds=probe.odds * payoff, crept=crept)
 
-    def _adopt_own(self, suspensions: list[Suspension], now_us: int) -> None:
+    def _adopt_own(self, record: ExperimentRecord, suspensions: list[Suspension], now_us: int) -> None:
         """A node's own suspension goes on as its cluster's, so that the harm is probed like any other."""
         screen, arm_of = self._experiment.screen, self.on_treatment.arm_of
         for cluster, own in self.own.items():
@@ -395,8 +397,9 @@ class Suspender:
             harmed_us = own.from_us - BLUR_US
             treated_us = min(int(self.on_treatment.flipped_us[row]), harmed_us)
             probe = Probe(share=float(self._traffic()[row]), ages_us=(harmed_us - treated_us,))
+            granted = thresholds_of(record, self.on_treatment.version).get(cluster, ())
             one = Suspension(
-                trip=self._nearest_for_nodes(row, columns),
+                trip=self._rule_broken(own, granted, columns),
                 from_us=now_us,
                 clusters=(cluster,),
                 worst_cluster=cluster,
@@ -408,13 +411,16 @@ class Suspender:
             )
             suspensions.append(one)
 
-    def _nearest_for_nodes(self, row: int, columns: list[int]) -> Trip:
-        """Of a metric's limit and its default rule, the one that gave the cluster's nodes their threshold."""
-        thresholds, sign = self.monitor.thresholds, self.signals[columns[0]].sign
-        distances = np.where(
-            thresholds.sign[columns] == sign, sign * thresholds.node_threshold[row, columns], np.nan
-        )
-        return self.signals[columns[np.nan_to_num(distances, nan=np.inf).argmin()]].trip
+    def _rule_broken(self, own: OwnSuspension, granted: Sequence[Threshold], columns: list[int]) -> Trip:
+        """The limit that its mean was past, as in `_bad_columns`, or else the default rule.
+
+        A node that does not tell its mean has at least reached the threshold of its grant.
+        """
+        thresholds = (one.limit for one in granted if one.metric == own.metric)
+        mean = next(thresholds, math.nan) if own.mean is None else own.mean
+        signals = sorted((self.signals[column] for column in columns), key=lambda each: each.limit is None)
+        broken = (each for each in signals if each.limit is None or each.sign * (mean - each.limit) >= 0)
+        return next(broken, signals[0]).trip
 
     def _suspend_if_due(self, suspensions: list[Suspension], now_us: int) -> None:
         monitor, treated = self.monitor, self.on_treatment.treated
