@@ -163,8 +163,10 @@ def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
                 growing.append(pool.submit(install.up, later.pop(0)[1]))
         for grown in growing:
             grown.result()
-        for done in [*halting, *filter(None, [killed])]:
-            done.result()
+        for halted in halting:
+            halted.result()
+        if killed:
+            killed.result()
     sent = sending.result()
     reader.until_s = end_s
     record = sent.record
