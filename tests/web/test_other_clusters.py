@@ -12,7 +12,6 @@ from switchback.server.halting.halt_status import HaltStatus, UnconfirmedNode
 from switchback.server.results.halted import of_lost_experiments
 from switchback.server.results.owners import SelfReport
 from switchback.server.results.status import _problems
-from switchback.server.results.team_view import report_within
 from switchback.web import render
 from tests.web.test_harm import HALTED, SEALED
 from tests.web.worlds import HISTORY, PLAN, view_of, withheld
@@ -43,12 +42,12 @@ def test_a_withheld_run_says_why_it_has_no_breakdown():
 
 
 def test_a_team_is_not_told_that_an_experiment_it_may_not_see_was_lost_in_a_restore():
-    catalog = Mock(records={}, restoration=Mock(install_epoch=0))
+    catalog = Mock(records={"shared": HALTED}, restoration=Mock(install_epoch=0))
     catalog.now.return_value = SimpleNamespace(low_us=PLAN.start_us)
     waiting = [UnconfirmedNode("app-1", name, 0, True, "") for name in ("shared", "lost")]
     report = SelfReport(
         ServerStatus(name="s1", up=True, dir="", pids=[]),
         halt_statuses=[HaltStatus("a", [], [], 0, [], waiting)],
     )
-    seen = report_within(report, Scope(("a",)), hidden={"shared"})
-    assert [name for each in of_lost_experiments(catalog, [seen]) for name in each.experiments] == ["lost"]
+    found = of_lost_experiments(catalog, [report], Scope(("a",)))
+    assert [name for each in found for name in each.experiments] == ["lost"]

@@ -203,6 +203,8 @@ class Node:
         self.folder = FailingFolder()
         self.in_force: dict[str, Any] | None = {} if cache else None
         self.flips_fail = False
+        self.is_stuck = False
+        """Its flips fail before they change anything."""
         self.serving = True
         self.finished = False
         """Its stream has been closed, by itself or by an adopter."""
@@ -325,6 +327,8 @@ class Node:
     async def _apply(self, experiment: str, arm: str, settings: dict[str, Any]) -> None:
         assert self.in_force is not None
         await asyncio.sleep(self.random.uniform(0, 0.1))
+        if self.is_stuck:
+            raise ConnectionError("the cache did not answer")
         self.in_force.update(dict.fromkeys(settings, "half applied") if self.flips_fail else settings)
         await asyncio.sleep(self.random.uniform(0, 0.1))
         if "half applied" in [self.in_force[name] for name in settings]:

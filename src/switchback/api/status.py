@@ -108,6 +108,8 @@ class ExperimentStatus(msgspec.Struct, frozen=True):
     progress: str = ""
     receipts: str = ""
     """While it is paused, and for a day after a halt: which of its clusters are back on control."""
+    unconfirmed: list[str] = []
+    """Those that are not known to be."""
 
 
 class Status(msgspec.Struct, frozen=True, kw_only=True):

@@ -22,6 +22,8 @@ _LONGEST_S = 60.0
 """Whatever they say. A pause may have been dated by a wrong clock."""
 _POLL_S = 0.2
 _NAMES_IN_A_QUERY = 40
+_PATTERNS_BYTES = 2000
+"""More do not fit in a query, so every cluster is checked."""
 
 
 def stop_token(client: Client) -> str:
@@ -40,13 +42,20 @@ def still_exposed(client: Client, name: str, token: str) -> list[Exposure]:
     return _awaited(client, name, ask).exposures[name]
 
 
-def await_receipts(client: Client, names: Sequence[str], token: str, pause: str) -> Receipts:
+def await_receipts(
+    client: Client, names: Sequence[str], token: str, pause: str, clusters: Sequence[str], with_ended: bool
+) -> Receipts:
+    """`with_ended` adds whatever experiments that are over have left on those clusters."""
+    where = clusters if len(urlencode({"cluster": clusters}, True)) <= _PATTERNS_BYTES else ()
+
     def ask() -> Receipts:
-        parts = (names[at : at + _NAMES_IN_A_QUERY] for at in range(0, len(names), _NAMES_IN_A_QUERY))
-        answers = [_receipts(client, token, experiment=each, pause=pause) for each in parts]
+        answers = []
+        for at in range(0, len(names) or 1, _NAMES_IN_A_QUERY):
+            part, ended = names[at : at + _NAMES_IN_A_QUERY], int(with_ended and not at)
+            answers.append(_receipts(client, token, experiment=part, pause=pause, cluster=where, ended=ended))
         return Receipts({name: its for each in answers for name, its in each.exposures.items()})
 
-    return _awaited(client, names[0], ask)
+    return _awaited(client, names[0] if names else "the install", ask)
 
 
 def passed_over(client: Client, name: str, token: str) -> list[PassedOver] | None:
@@ -86,7 +95,7 @@ def _awaited(client: Client, name: str, ask: Callable[[], Receipts]) -> Receipts
 
 
 def refuse_if_stuck(name: str, exposures: list[Exposure]) -> None:
-    if stuck := [each.text for each in exposures]:
+    if stuck := list(dict.fromkeys(each.text for each in exposures)):
         raise SwitchbackError(itemized(f"{name} is halted, but some of it MAY STILL BE ON TREATMENT.", stuck))
 
 

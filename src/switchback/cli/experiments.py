@@ -143,6 +143,8 @@ def _show_change(change: Change, read: ExperimentFile, as_json: bool) -> None:
         say(f"Version {change.version} of {change.name} takes effect by ending it before {when}.")
     else:
         say(f"Version {change.version} of {change.name} takes effect from {when}.")
+    if change.paused and not as_json:
+        say(clean(f"It adds a paused cluster, which stays on control. {pause_sentence(change.paused)}"))
 
 
 @click.command()

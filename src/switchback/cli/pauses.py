@@ -66,10 +66,10 @@ def pause(
         raise InputError(f"No experiment is running on {listed(clusters)}, so nothing was paused.")
     for each in [] if as_json else paused.experiments:
         say(f"{_state(each)} {paused.costs.get(each.name, '')}".strip())
-    exposures = await_receipts(client, names, token, paused.pause).exposures if names else {}
+    exposures = await_receipts(client, names, token, paused.pause, clusters, with_ended=not name).exposures
     if as_json:
         print_json(msgspec.structs.asdict(paused) | {"servers": holding, "exposures": exposures})
-    stuck = [f"{name}: {each.text}" for name, its in exposures.items() for each in its]
+    stuck = list(dict.fromkeys(f"{name}: {each.text}" for name, its in exposures.items() for each in its))
     stuck += [
         f"{each}: It goes on in clusters that this credential does not cover. Ask an admin, or `halt` it."
         for each in paused.beyond_token
@@ -78,6 +78,9 @@ def pause(
         stuck.append("No server could write the pause to its disk, so a restart would end it.")
     if stuck:
         title = f"{listed(names)} is paused, but some of it MAY STILL BE ON TREATMENT."
+        if any(its and each not in names for each, its in exposures.items()):
+            title = f"{listed(names)} is paused" if names else "No experiment is running or waiting"
+            title += ", but what is named here MAY STILL BE ON TREATMENT."
         raise SwitchbackError(f"{itemized(title, stuck)}\n{NODE_SWITCH}")
     if not as_json:
         say("All that was paused is on control." if names else "No experiment is running or waiting.")

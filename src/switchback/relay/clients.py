@@ -19,7 +19,7 @@ from switchback.node.spool.spool import Spool
 from switchback.node.stamper import GrantState
 from switchback.relay.client import Client
 from switchback.relay.clock import MachineClock
-from switchback.relay.files import ServedFile
+from switchback.relay.files import Orphan, ServedFile
 from switchback.relay.tables import EMPTY, TRUSTED_US, Keys, posting_of
 from switchback.relay.unasked import Unasked
 from switchback.relay.waiting import has_children, is_locked
@@ -65,8 +65,7 @@ class Clients(SlotWriters):
         """By name, when a client could last be given no file."""
         self._refused: dict[int, protocol.Hello] = {}
         """By a descriptor of its refused file, the hello of a client that may still be writing there."""
-        self._orphans: list[int] = []
-        """Descriptors of ended clients' files, which children that may have treatment still hold."""
+        self.orphans: list[Orphan] = []
         self._taken: list[Client] = []
         self._asked_cut: asyncio.TimerHandle | None = None
 
@@ -89,7 +88,7 @@ class Clients(SlotWriters):
     @property
     def has_treated_children(self) -> bool:
         clients = (each for each in self.all.values() if each.hello.applies)
-        return bool(self._orphans) or any(each.has_treated_children for each in clients)
+        return bool(self.orphans) or any(each.has_treated_children for each in clients)
 
     def was_asked(self, experiment: str) -> bool:
         return any(client.has_asked(experiment) for client in self.all.values())
@@ -145,9 +144,9 @@ class Clients(SlotWriters):
         needed_us = now_us + TRUSTED_US + BEAT_US
         if self._posting.until_us < needed_us:
             self.post(self.grant_state)
-        for descriptor in [each for each in self._orphans if not has_children(each)]:
-            self._orphans.remove(descriptor)
-            os.close(descriptor)
+        for orphan in [each for each in self.orphans if not has_children(each.descriptor)]:
+            self.orphans.remove(orphan)
+            orphan.remove()
         is_crowded = len(self.all) - len(live) >= MAX_ENDED
         for client in live:
             self.used_us = now_us
@@ -283,7 +282,7 @@ class Clients(SlotWriters):
                 if client.is_refused and not client.has_left:
                     self._refused[client.file.duplicate()] = client.hello
                 elif client.has_treated_children:
-                    self._orphans.append(client.file.duplicate())
+                    self.orphans.append(client.file.keep_for_children())
                 client.remove()
                 continue
             client.file.end_cut()

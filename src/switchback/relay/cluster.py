@@ -79,7 +79,7 @@ class Cluster:
         clients = self.stream.clients
         for client in clients.live:
             clients.review(client)
-        if any(client.is_serving for client in clients.live):
+        if clients.has_treated_children or any(client.is_serving for client in clients.live):
             await self.stream.hand_over(min(timeout_s, HAND_OVER_S))
         else:
             outliving = asyncio.create_task(self._outlive_clients(timeout_s / 4))

@@ -8,6 +8,7 @@ import contextlib
 import os
 import struct
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -32,6 +33,7 @@ from switchback.wire.labels import MARK, MAX_LABELS
 from switchback.wire.limits import MAX_LABEL_CHARACTERS
 
 CLIENTS_NAME = "clients"
+ORPHAN_SUFFIX = ".orphan"
 MAX_CHANGES = 1 << 28
 """In a client's count of open requests, in one cut."""
 _RECORD_AT = 384
@@ -44,6 +46,18 @@ class Record(msgspec.Struct, frozen=True):
     boot: str
     spool: str
     """The name of the folder whose log has the cuts of this file."""
+
+
+class Orphan(NamedTuple):
+    """An ended client's file, which children that may have treatment still hold. It outlasts the relay."""
+
+    path: Path
+    descriptor: int
+
+    def remove(self) -> None:
+        with contextlib.suppress(OSError):
+            self.path.unlink()
+        os.close(self.descriptor)
 
 
 class _ClientSlots(SlotStates):
@@ -139,6 +153,13 @@ class ServedFile(Header):
     def duplicate(self) -> int:
         """A descriptor that outlasts `remove`."""
         return os.dup(self._descriptor)
+
+    def keep_for_children(self) -> "Orphan":
+        """Before `remove`."""
+        path = self.path.with_name(self.path.name + ORPHAN_SUFFIX)
+        with contextlib.suppress(OSError):
+            self.path.rename(path)
+        return Orphan(path, self.duplicate())
 
     def post(self, table: bytes) -> bool:
         """False if the disk has no room for it."""

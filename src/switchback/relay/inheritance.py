@@ -6,6 +6,7 @@ the others become the new stream's. Each step can be repeated, so this relay may
 
 import contextlib
 import logging
+import os
 import re
 from collections import defaultdict
 from functools import cache
@@ -19,7 +20,7 @@ from switchback.node.spool.boot import this_boot
 from switchback.node.spool.folder import UNLIMITED_BYTES, DiskFolder
 from switchback.node.spool.records import Cut, NewerFormatError
 from switchback.relay.clock import LEAST_SLEEP_NS
-from switchback.relay.files import Record, ServedFile
+from switchback.relay.files import ORPHAN_SUFFIX, Orphan, Record, ServedFile
 from switchback.relay.stream import RelayStream
 from switchback.relay.tables import TRUSTED_US
 from switchback.wire.batch import Dropped
@@ -38,8 +39,9 @@ class _Left(NamedTuple):
 def files_by_cluster(folder: Path) -> dict[str, list[Path]]:
     found = defaultdict(list)
     for path in folder.iterdir():
-        if re.match(NAME_PATTERN, path.stem) and re.fullmatch(r"\.[0-9a-f]{32}", path.suffix):
-            found[path.stem].append(path)
+        name = Path(path.name.removesuffix(ORPHAN_SUFFIX))
+        if re.match(NAME_PATTERN, name.stem) and re.fullmatch(r"\.[0-9a-f]{32}", name.suffix):
+            found[name.stem].append(path)
         else:
             _log.warning("The file %s is no client's, and is left alone.", path)
     return found
@@ -51,9 +53,13 @@ class Inheritance:
     def __init__(self, paths: list[Path], spools: Path) -> None:
         self._left: list[_Left] = []
         self._refused: list[Path] = []
+        self._orphans: list[Orphan] = []
         last_cut = cache(lambda name: _last_cut(spools / Path(name).name))
         for path in paths:
             try:
+                if path.suffix == ORPHAN_SUFFIX:
+                    self._orphans.append(Orphan(path, os.open(path, os.O_RDWR | os.O_NOFOLLOW)))
+                    continue
                 file, record = ServedFile.open(path)
             except (OSError, ValueError, FormatError) as error:
                 _log.warning("The file %s is refused: %s", path, error)
@@ -62,6 +68,8 @@ class Inheritance:
             cut = last_cut(record.spool)
             is_logged = cut is not None and file.cut <= cut.progress.child_cuts
             if record.boot not in ("", this_boot()) or (is_logged and file.is_retiring):
+                if file.has_treated_children and file.has_children():
+                    self._orphans.append(file.keep_for_children())
                 file.remove()  # After a reboot, the spool's adopter declares the loss.
                 continue
             if is_logged:
@@ -77,6 +85,7 @@ class Inheritance:
 
     def give_to(self, stream: RelayStream, spool_name: str, slept_ns: int) -> None:
         spool = stream.spool
+        stream.clients.orphans += self._orphans
         for file, record, cut in self._left:
             file.write_record(Record(record.hello, record.boot, spool_name))
             if abs(file.slept_ns - slept_ns) > LEAST_SLEEP_NS:

@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 
 import msgspec
+from blake3 import blake3
 
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
@@ -46,6 +47,8 @@ MAX_SUSPENSIONS_BYTES = 250_000
 """About a thousand. Past this, those of the fewest clusters are forgotten, oldest first, once explained."""
 MAX_PAUSES_BYTES = 150_000
 """Some hundreds. Past this, those that have ended are forgotten, oldest first. Seals still show them."""
+MAX_DORMANT_BYTES = 50_000
+"""The same, and then the oldest in force, since any team can add to them."""
 MAX_SET_ASIDES = 3
 MAX_SET_ASIDE_SHARE = 0.1
 """Of the planned pairs, rounded up."""
@@ -66,6 +69,8 @@ class Change(msgspec.Struct, frozen=True, kw_only=True):
     end_us: int
     webhook_changed: bool = False
     disk: DiskForecast | None = None
+    paused: tuple[Pause, ...] = ()
+    """The pauses in force that cover a cluster which it adds."""
 
     @classmethod
     def of(cls, version: Version, changed: bool) -> "Change":
@@ -142,7 +147,52 @@ def edit(
     same = before.settings_key == experiment.settings_key and before.coin == experiment.coin
     experiment = _with_ramp_at(experiment, before.ramp_block if same else record.horizon)
     experiment = candidates.continued(before, experiment) if record.horizon else candidates.opened(experiment)
-    return admitted(records, record.extended(experiment, now_us, author, request), now_us)
+    record = _with_pauses_woken(record.extended(experiment, now_us, author, request))
+    record, change = admitted(records, record, now_us)
+    woken = tuple(each for each in record.open_pauses if each not in stored.pauses)
+    return record, msgspec.structs.replace(change, paused=woken)
+
+
+def last_edit(record: ExperimentRecord | None) -> str:
+    """It changes with each edit that somebody makes, even one of only the webhook."""
+    if record is None:
+        return ""
+    request = next(reversed(record.webhook_requests), "")
+    return f"{_last_written(record).number} {_hashed(record.webhook)} {request}"
+
+
+def unchanged_then(
+    record: ExperimentRecord, seen: str, experiment: Experiment, webhook: str | None
+) -> Change | None:
+    """The answer, if it said this already at that `last_edit`, and has been edited since."""
+    if seen in ("", last_edit(record)):
+        return None
+    number, its_webhook, _ = seen.split(" ", 2)
+    if int(number) > len(record.versions) or (webhook is not None and _hashed(webhook) != its_webhook):
+        return None
+    return unchanged(msgspec.structs.replace(record, versions=record.versions[: int(number)]), experiment)
+
+
+def _hashed(webhook: str) -> str:
+    return blake3(webhook.encode()).hexdigest(8)
+
+
+def check_no_later_edit(record: ExperimentRecord, seen: str, began_us: int, now_us: int) -> None:
+    """For a request that began then, and whose first try saw that `last_edit`.
+
+    A version from a time that is still to come was made before a set-back.
+    """
+    made_us = _last_written(record).created_us
+    if seen != last_edit(record) or began_us + SECOND_US < made_us <= now_us + SECOND_US:
+        raise InputError(
+            f"{record.name} was changed after this request was first sent, so nothing was done. "
+            f"`switchback history {record.name}` shows how. To replace that change, send a new request."
+        )
+
+
+def _last_written(record: ExperimentRecord) -> Version:
+    """A screen's steps are the servers' own."""
+    return next(each for each in reversed(record.versions) if each.author != "switchback" or each.number == 1)
 
 
 def take_step(stored: ExperimentRecord, taken: int, step: Step, now_us: int) -> ExperimentRecord:
@@ -192,15 +242,37 @@ def pause(record: ExperimentRecord, new: Pause, now_us: int) -> ExperimentRecord
     is_over = record.is_halted_for_good or record.state(min(now_us, new.from_us)) == "finished"
     if is_over or record.has_pause(new.id):
         return record
-    kept = [*record.pauses, msgspec.structs.replace(new, stored_us=now_us)]
-    while len(msgspec.json.encode(kept)) > MAX_PAUSES_BYTES and any(each.until_us for each in kept):
-        kept.remove(next(each for each in kept if each.until_us))
-    return msgspec.structs.replace(record, pauses=tuple(kept), format=GUARDED_FORMAT)
+    new = msgspec.structs.replace(new, stored_us=now_us)
+    if (own := new.matching(record.clusters())) != new:
+        record = msgspec.structs.replace(record, dormant_pauses=_latest([*record.dormant_pauses, new], False))
+    return _with_pause(record, own) if own else record
+
+
+def _with_pause(record: ExperimentRecord, new: Pause) -> ExperimentRecord:
+    by_id = {each.id: each for each in (*record.pauses, new)}
+    return msgspec.structs.replace(record, pauses=_latest(list(by_id.values())), format=GUARDED_FORMAT)
+
+
+def _latest(pauses: list[Pause], keeps_open: bool = True) -> tuple[Pause, ...]:
+    """As many as fit. Those that have ended go first."""
+    while len(msgspec.json.encode(pauses)) > (MAX_PAUSES_BYTES if keeps_open else MAX_DORMANT_BYTES):
+        if (ended := next((each for each in pauses if each.until_us), None)) is None and keeps_open:
+            break
+        pauses.remove(ended or pauses[0])
+    return tuple(pauses)
+
+
+def _with_pauses_woken(record: ExperimentRecord) -> ExperimentRecord:
+    """After an edit. A cluster that joins is paused if it would have been, had it been there before."""
+    for each in record.dormant_pauses:
+        if each.until_us is None and (own := each.matching({*record.named_clusters()})):
+            record = _with_pause(record, own)
+    return record
 
 
 def without_spent_pauses(record: ExperimentRecord, now_us: int) -> ExperimentRecord:
     """The same object if no pause's time is up. A halt is a history's last change."""
-    if not record.open_pauses:
+    if record.is_halted_for_good or not (record.pauses or record.dormant_pauses):
         return record
     return _lifted(record, lambda each: each.ends_us is not None and each.ends_us <= now_us, now_us)
 
@@ -212,15 +284,18 @@ def _lifted(
     author: str = "",
     request: str = "",
 ) -> ExperimentRecord:
-    if not (meant := {each.id for each in record.pauses if each.until_us is None and is_meant(each)}):
+    both = *record.pauses, *record.dormant_pauses
+    if not (meant := {each.id for each in both if each.until_us is None and is_meant(each)}):
         return record
-    pauses = (
-        msgspec.structs.replace(each, until_us=max(now_us, each.from_us), lifted_by=author, lifted_in=request)
-        if each.id in meant
-        else each
-        for each in record.pauses
-    )
-    return msgspec.structs.replace(record, pauses=tuple(pauses))
+
+    def lifted(each: Pause) -> Pause:
+        if each.id not in meant:
+            return each
+        until_us = max(now_us, each.from_us)
+        return msgspec.structs.replace(each, until_us=until_us, lifted_by=author, lifted_in=request)
+
+    pauses, dormant = (tuple(map(lifted, each)) for each in (record.pauses, record.dormant_pauses))
+    return msgspec.structs.replace(record, pauses=pauses, dormant_pauses=dormant)
 
 
 def jump_ahead(record: ExperimentRecord, from_us: int, to_us: int) -> ExperimentRecord:

@@ -5,6 +5,7 @@ itself: a cluster is paused while any that covers it is in force. Only a write e
 is up, so a pause outlasts any outage of the servers.
 """
 
+from collections.abc import Collection
 from fnmatch import fnmatchcase
 from typing import ClassVar
 
@@ -15,6 +16,15 @@ from switchback.wire.stops import RESTORED
 
 MAX_IN_FORCE = 100
 """For one experiment."""
+
+
+class Alerts(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a notification of Alertmanager had that was new, as hashes. See `server.halting.alerts`."""
+
+    group: str
+    named: tuple[str, ...] = ()
+    unnamed: int = 0
+    """How many it left out."""
 
 
 class Pause(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -38,12 +48,20 @@ class Pause(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A credential's id. Empty if it ended by itself."""
     lifted_in: str = ""
     """The request that lifted it, so that a retry of that lifts no later pause."""
+    alerts: Alerts | None = None
 
     candidate: ClassVar[str] = ""
     """As for a `Suspension`: it withdraws every arm."""
 
     def covers(self, cluster: str) -> bool:
         return not self.clusters or any(fnmatchcase(cluster, each) for each in self.clusters)
+
+    def matching(self, clusters: Collection[str]) -> "Pause | None":
+        """With only the patterns that match one of these. None if it covers none of them."""
+        if not self.clusters:
+            return self
+        kept = tuple(each for each in self.clusters if any(fnmatchcase(one, each) for one in clusters))
+        return msgspec.structs.replace(self, clusters=kept) if kept else None
 
     @property
     def is_restore(self) -> bool:

@@ -172,7 +172,10 @@ class ExperimentRecord(msgspec.Struct, frozen=True, kw_only=True):
     grave_levels: tuple[GraveLevels, ...] = ()
     """They come from unsealed blocks, so the API leaves them out."""
     pauses: tuple[Pause, ...] = ()
-    """In the order in which they were stored."""
+    """In the order in which they were stored. Each has only the patterns that match one of its clusters."""
+    dormant_pauses: tuple[Pause, ...] = ()
+    """Those with other patterns too, whole. An edit that adds such a cluster wakes them. They may be another
+    team's, so the API leaves them out."""
 
     @classmethod
     def begin(
@@ -292,7 +295,7 @@ class ExperimentRecord(msgspec.Struct, frozen=True, kw_only=True):
         return max(since_us + HALT_COMMIT_US + self.longest_lease_us, self.jump_leases_end_us)
 
     def has_pause(self, id: str) -> bool:
-        return any(each.id == id for each in self.pauses)
+        return any(each.id == id for each in (*self.pauses, *self.dormant_pauses))
 
     @property
     def withdrawals(self) -> tuple[Suspension | Pause, ...]:
@@ -371,7 +374,9 @@ class ExperimentRecord(msgspec.Struct, frozen=True, kw_only=True):
     def public(self) -> "ExperimentRecord":
         """Without its secret, and what comes from unsealed blocks."""
         suspensions = tuple(each.public() for each in self.suspensions)
-        return msgspec.structs.replace(self, webhook="", suspensions=suspensions, grave_levels=())
+        return msgspec.structs.replace(
+            self, webhook="", suspensions=suspensions, grave_levels=(), dormant_pauses=()
+        )
 
     def encode(self) -> bytes:
         return msgspec.json.encode(self)

@@ -210,7 +210,7 @@ def suspensions(summary: Summary) -> str:
     )
     if any(not trip.lacks and trip.rule != "traffic_vanished" for trip in lasting):
         outlooks.append("To accept a new level, raise the metric's `margin`, and any limit.")
-    if harms := [each for each in summary.suspended if not each.trip.lacks]:
+    if harms := [each for each in summary.suspended if each.worst_cluster and not each.trip.lacks]:
         where = f"--cluster {harms[-1].worst_cluster} --block {block_of_harm(summary, harms[-1])}"
         outlooks.append(f"`switchback blocks {summary.name} {where}` has the values once that is sealed.")
     return " ".join([*told, *outlooks])

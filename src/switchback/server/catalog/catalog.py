@@ -62,7 +62,7 @@ from switchback.server.catalog.restore_state import (
     restoration_in,
     rollback_in,
 )
-from switchback.server.catalog.resumes import asked_before, first_seen
+from switchback.server.catalog.resumes import EDITS, asked_before, first_seen
 from switchback.server.catalog.scope import Scope
 from switchback.server.placement.formats import FORMAT_OF_0_8, formats_needed, holding_back
 from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
@@ -96,6 +96,13 @@ class CatalogRead(NamedTuple):
     store_revision: int
     asked_us: int | None
     """It began no earlier than this fleet time."""
+
+
+class Seen(NamedTuple):
+    """By the first try of a request: see `resumes`."""
+
+    last_edit: str
+    began_us: int
 
 
 class SuspensionChange(NamedTuple):
@@ -342,8 +349,20 @@ class Catalog:
 
         return await self._write(decide)
 
+    async def edit_seen(self, name: str, author: str, request: str, began_us: int) -> Seen:
+        """For a request that may edit that experiment, even if it turns out to change nothing."""
+        self.check_restored()
+        mark = changes.last_edit(self.records.get(name))
+        (first,) = await first_seen(self._meta, (name, author, request), [mark], EDITS)
+        return Seen(first, began_us)
+
     async def edit(
-        self, experiment: Experiment, author: str = "", request: str = "", webhook: str | None = None
+        self,
+        experiment: Experiment,
+        author: str = "",
+        request: str = "",
+        webhook: str | None = None,
+        seen: Seen | None = None,
     ) -> Change:
         """A `webhook` takes effect at once. With None, it stays as it is."""
         rules.check(experiment)
@@ -353,6 +372,12 @@ class Catalog:
         def decide(now_us: int) -> tuple[dict[str, bytes], Change]:
             record = self.record_of(experiment.name)
             is_retry = changes.first_answer(record, experiment, request) is not None
+            if (
+                seen
+                and not is_retry
+                and (same := changes.unchanged_then(record, seen.last_edit, experiment, webhook))
+            ):
+                return {}, same
             moves_webhook = webhook is not None and webhook != record.webhook and not is_retry
             if moves_webhook and record.experiment.canonical() == experiment.canonical():
                 change = Change.of(record.versions[-1], changed=False)  # Even after a halt.
@@ -362,6 +387,8 @@ class Catalog:
             if moves_webhook:
                 record = msgspec.structs.replace(record, webhook=webhook)
                 change = msgspec.structs.replace(change, webhook_changed=True)
+            if seen and record is not (stored := self.records[record.name]):
+                changes.check_no_later_edit(stored, *seen, now_us)
             return self._record_put(record), change
 
         return await self._write(decide)
@@ -382,20 +409,36 @@ class Catalog:
         return await self._write(decide, is_stop=True)
 
     async def pause(self, name: str, pause: Pause) -> ExperimentRecord:
-        def decide(now_us: int) -> tuple[dict[str, bytes], ExperimentRecord]:
-            record = changes.pause(self.record_of(name), pause, now_us)
-            return self._record_put(record), record
+        await self.pause_all([(name, pause)])
+        return self.record_of(name)
+
+    async def pause_all(self, pauses: Collection[tuple[str, Pause]]) -> None:
+        """Each with its experiment. Many share one write."""
+
+        def decide(now_us: int) -> tuple[dict[str, bytes], list[str]]:
+            records: dict[str, ExperimentRecord] = {}
+            for name, pause in left:
+                records[name] = changes.pause(records.get(name) or self.record_of(name), pause, now_us)
+            put = self._first_puts(records.values())
+            return put, [key.removeprefix(EXPERIMENTS) for key in put]
 
         if earlier := await self._of_earlier_releases():
             raise UnavailableError(f"An earlier release cannot pause, and {', '.join(earlier)} runs one.")
-        return await self._write(decide, is_stop=True)
+        left = list(pauses)
+        while left and (written := await self._write(decide, is_stop=True)):
+            left = [each for each in left if each[0] not in written]
 
     async def pauses_meant(self, name: str, author: str, request: str, began_us: int) -> frozenset[str]:
         """The ids of those that a resume of that experiment may lift. With no name, a resume of all."""
         await self.read()
         self.check_restored()
         records = [self.record_of(name)] if name else self.records.values()
-        pauses = (one for each in records for one in (*each.open_pauses, *self.unstored_pauses(each.name)))
+        pauses = (
+            one
+            for each in records
+            for one in (*each.open_pauses, *each.dormant_pauses, *self.unstored_pauses(each.name))
+            if one.until_us is None
+        )
         ids = asked_before(pauses, began_us, self.known_now().high_us)
         return await first_seen(self._meta, (name, author, request), ids)
 

@@ -1,9 +1,11 @@
-"""A `resume` lifts only the pauses that were asked for before it.
+"""A write that can start treatment touches nothing newer than what it saw.
+
+So a `resume` lifts only the pauses that were asked for before it, and an edit undoes no later edit.
 
 1. It may wait for a quorum, or be tried on one server after another. So it is dated by its arrival, less the
-   time that its caller says it has waited, and a pause with a later date is not meant.
-2. It may be repeated, or still be at work after its caller has gone. So the first try that has a quorum
-   stores the ids that are meant, and every try goes by that list. Only the latest requests are kept.
+   time that its caller says it has waited, and a pause or an edit with a later date is not meant.
+2. It may be repeated, or still be at work after its caller has gone, even if it changed nothing. So the
+   first try that has a quorum stores what it saw, and every try goes by that. Only the latest are kept.
 """
 
 from collections.abc import Collection, Iterable
@@ -17,6 +19,7 @@ from switchback.schedule.pauses import Pause
 from switchback.wire.frames import decode
 
 RESUMES = "resumes/"
+EDITS = "edits/"
 KEPT_REQUESTS = 1000
 _ids = msgspec.msgpack.Decoder(frozenset[str])
 
@@ -26,11 +29,13 @@ def asked_before(pauses: Iterable[Pause], began_us: int, now_us: int) -> set[str
     return {one.id for one in pauses if one.from_us <= began_us or (one.stored_us or 0) > now_us + SECOND_US}
 
 
-async def first_seen(meta: MetaStore, request: tuple[str, ...], pauses: Collection[str]) -> frozenset[str]:
-    """`pauses` are those that this try means. Return those of the first try that got here."""
-    key = RESUMES + blake3(msgspec.msgpack.encode(request)).hexdigest(16)
-    put = {key: msgspec.msgpack.encode(sorted(pauses))}
-    entries = (await meta.transact(expect={key: 0}, put=put, read=[RESUMES])).entries
+async def first_seen(
+    meta: MetaStore, request: tuple[str, ...], seen: Collection[str], folder: str = RESUMES
+) -> frozenset[str]:
+    """`seen` is what this try means. Return that of the first try that got here."""
+    key = folder + blake3(msgspec.msgpack.encode(request)).hexdigest(16)
+    put = {key: msgspec.msgpack.encode(sorted(seen))}
+    entries = (await meta.transact(expect={key: 0}, put=put, read=[folder])).entries
     if old := sorted(entries, key=lambda each: entries[each].revision)[:-KEPT_REQUESTS]:
         await meta.transact(delete=old[:MAX_OPERATIONS])
-    return decode(_ids, entries[key].value, "pauses of a resume")
+    return decode(_ids, entries[key].value, "what a request saw")

@@ -14,7 +14,7 @@ and the record then keeps its id, so that no server which was late can make it a
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from functools import lru_cache, partial
 
 import msgspec
@@ -56,6 +56,8 @@ class KnownExperiment(msgspec.Struct, frozen=True):
     halted: bool
     pauses: tuple[Pause, ...] = ()
     """Those in force."""
+    alerted: tuple[Pause, ...] = ()
+    """Those that alerts have made, though they may have ended."""
 
 
 class LastRead(msgspec.Struct, frozen=True):
@@ -108,7 +110,14 @@ class Halts:
             self._guard = catalog.guard
             experiments = {
                 name: KnownExperiment(
-                    frozenset(record.clusters()), record.is_halted_for_good, record.open_pauses
+                    frozenset(record.clusters()),
+                    record.is_halted_for_good,
+                    record.open_pauses,
+                    tuple(
+                        Pause(id=each.id, from_us=each.from_us, alerts=each.alerts)
+                        for each in (*record.dormant_pauses, *record.pauses)
+                        if each.alerts
+                    ),
                 )
                 for name, record in catalog.records.items()
                 if record.end_us > now.low_us
@@ -177,11 +186,39 @@ class Halts:
 
     def ask_pause(self, asked: AskedHalt) -> str:
         """It holds on this process at once. Return its name."""
-        assert asked.pause
-        name = pause_name(asked.pause[0], asked.pause[1].id)
-        if name not in self.uncommitted and not self._is_stored(name, asked):
-            self.obey({**self.uncommitted, name: asked})
-        return name
+        return self.ask_pauses([asked])[0]
+
+    def ask_pauses(self, asked: Sequence[AskedHalt]) -> list[str]:
+        names = [pause_name(one.pause[0], one.pause[1].id) for one in asked if one.pause]
+        new = {
+            name: one
+            for name, one in zip(names, asked, strict=True)
+            if name not in self.uncommitted and not self._is_stored(name, one)
+        }
+        if new:
+            self.obey({**self.uncommitted, **new})
+        return names
+
+    async def commit_pauses(self, names: Iterable[str]) -> None:
+        """Those of them that wait, in as few writes as can be. On UnavailableError they go on waiting."""
+        waiting = {name: self.uncommitted[name] for name in names if name in self.uncommitted}
+        pauses = [
+            (one.pause[0], one.pause[1].dated(self._date_us(one))) for one in waiting.values() if one.pause
+        ]
+        try:
+            if pauses:
+                await self._catalog.pause_all(pauses)
+                self._forget(*waiting)
+        except InputError:  # One that cannot be stored must not hold the others up.
+            refusals = []
+            for name in waiting:
+                try:
+                    if name in self.uncommitted:
+                        await self.commit(name)
+                except InputError as refusal:
+                    refusals.append(refusal)
+            if refusals:
+                raise refusals[0] from None
 
     async def commit(self, name: str) -> ExperimentRecord:
         """Of a halt or a pause that waits. On UnavailableError it goes on waiting."""
@@ -211,15 +248,15 @@ class Halts:
         while True:
             await self._waiting.wait()
             await asyncio.sleep(_RETRY_S)
-            for name, halt in list(self.uncommitted.items()):
-                try:
-                    with contextlib.suppress(UnavailableError):
-                        if self._is_stored(name, halt):
-                            self._forget(name)  # Another server has committed it.
-                        elif name in self.uncommitted:
-                            await self.commit(name)
-                except InputError as error:
-                    log.warning("dropping the halt of %s: %s", name, error)
+            # Another server may have committed some.
+            if stored := [name for name, one in self.uncommitted.items() if self._is_stored(name, one)]:
+                self._forget(*stored)
+            for name in [name for name, one in self.uncommitted.items() if not one.pause]:
+                if name in self.uncommitted:
+                    await _tried(f"the halt of {name}", self.commit(name))
+            await _tried(
+                "a pause", self.commit_pauses([n for n, one in self.uncommitted.items() if one.pause])
+            )
 
     def _is_stored(self, name: str, halt: AskedHalt) -> bool:
         if (record := self._catalog.records.get(halt.pause[0] if halt.pause else name)) is None:
@@ -245,5 +282,14 @@ class Halts:
             age_us = self._clock.wall_us() - halt.asked_us
         return max(now_us - max(age_us, 0), self._left_off_us())
 
-    def _forget(self, name: str) -> None:
-        self.obey({other: halt for other, halt in self.uncommitted.items() if other != name})
+    def _forget(self, *names: str) -> None:
+        gone = set(names)
+        self.obey({name: halt for name, halt in self.uncommitted.items() if name not in gone})
+
+
+async def _tried(what: str, commit: Awaitable[object]) -> None:
+    try:
+        with contextlib.suppress(UnavailableError):
+            await commit
+    except InputError as error:
+        log.warning("dropping %s: %s", what, error)

@@ -17,10 +17,11 @@ from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.starts import soonest_start_us
 from switchback.schedule.versions import ExperimentRecord
 from switchback.schedule.views import Listing, PartialHalt, ScheduleView, Summary, schedule_view
-from switchback.server.catalog.catalog import Catalog
+from switchback.server.catalog.catalog import Catalog, Seen
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import AskedHalt, Halts, answering_in_time
 from switchback.server.http.base import (
+    began_us,
     caller,
     open_to_halt_role,
     open_to_teams,
@@ -30,6 +31,7 @@ from switchback.server.http.base import (
 from switchback.server.http.routes import get, post
 from switchback.server.placement.shares import check_share
 from switchback.server.results.disk_forecast import Forecaster
+from switchback.server.results.team_view import summary_within
 from switchback.wire.limits import Instant
 
 
@@ -109,9 +111,10 @@ def routes(
     @open_to_halt_role
     @open_to_teams
     async def listing(request: web.Request) -> Listing:
-        """Every experiment."""
-        seen = catalog.within(caller(request).scope)
-        return Listing([Summary.of(each, now_us()) for each in seen.records.values()], dict(seen.broken))
+        """Every experiment that the token could stop."""
+        seen = catalog.within(scope := caller(request).scope, shared=True)
+        summaries = [summary_within(each, now_us(), scope) for each in seen.records.values()]
+        return Listing(summaries, dict(seen.broken))
 
     @open_to_teams
     async def records(request: web.Request) -> list[ExperimentRecord]:
@@ -158,16 +161,24 @@ def routes(
 
     async def edit(request: web.Request, body: Submission) -> Change:
         """Change the blocks that no grant covers yet."""
+        return await edited(request, body, await first_seen(request, body))
+
+    async def first_seen(request: web.Request, body: Submission) -> Seen:
         _check_name(request, body)
+        require_clusters(request, body.experiment.weights)
+        name, author = body.experiment.name, caller(request).id
+        return await catalog.edit_seen(name, author, body.request, began_us(request, catalog))
+
+    async def edited(request: web.Request, body: Submission, seen: Seen) -> Change:
         experiment = submitted(request, body)
         found = await admit(experiment, body.force) if experiment.name in catalog.records else None
-        change = await catalog.edit(experiment, caller(request).id, body.request, body.webhook)
+        change = await catalog.edit(experiment, caller(request).id, body.request, body.webhook, seen)
         return msgspec.structs.replace(change, disk=found)
 
     @open_to_teams
     async def apply(request: web.Request, body: Submission) -> Change:
         """Create it, or else edit it. If it says this already nothing changes, even after its end or halt."""
-        _check_name(request, body)
+        seen = await first_seen(request, body)
         if body.experiment.name not in catalog.within(caller(request).scope).records:
             try:
                 return await create(request, body)
@@ -176,7 +187,7 @@ def routes(
                     raise
         stored = catalog.record_of(body.experiment.name)
         same = changes.unchanged(stored, submitted(request, body))
-        return same if same and body.webhook in (None, stored.webhook) else await edit(request, body)
+        return same if same and body.webhook in (None, stored.webhook) else await edited(request, body, seen)
 
     async def set_aside(request: web.Request, body: Incident) -> SetAsideChange:
         """Set aside the pairs of blocks that an unrelated incident touched, for good."""
@@ -201,9 +212,12 @@ def routes(
             task.add_done_callback(passing.discard)
         try:
             async with answering_in_time():
-                return Summary.of(await halts.commit(name), now_us())
+                return summary_within(await halts.commit(name), now_us(), scope)
         except UnavailableError:
-            return _partial(name, halts.last_read.experiments, synced=await saving)
+            names = [
+                key for key, its in halts.last_read.experiments.items() if scope.covers_any(its.clusters)
+            ]
+            return _partial(name, names, synced=await saving)
 
     return [
         get("/v1/histories", records),

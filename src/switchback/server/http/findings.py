@@ -19,6 +19,7 @@ from switchback.server.http.questions import Answer, Question
 from switchback.server.results.fleet import exclusions, latest_seals
 from switchback.server.results.reader import Reader
 from switchback.server.results.stand_ins import StandIns
+from switchback.server.results.team_view import readers_of
 from switchback.server.results.verdicts import basis_of, beside, judged_or_failed
 from switchback.service.http import json_response
 
@@ -41,11 +42,8 @@ def routes(catalog: Catalog, reader: Reader, stand_ins: StandIns) -> list[web.Ro
 
     async def verdict(request: web.Request) -> web.Response:
         record = history_of(msgspec.json.decode(await request.read(), type=Question))
-        # This headline is stored, for the webhook and for everyone who may see the experiment.
-        readers = (
-            each for each in catalog.access.credentials.values() if each.role != "node" and not each.revoked
-        )
-        others, hidden = beside(record, catalog, (each.scope for each in readers))
+        await catalog.read()  # Its server may know of a credential that is newer than this copy.
+        others, hidden = beside(record, catalog, readers_of(catalog))
         find = partial(reader.analyze, record, results, others, hidden)
         return json_response(await judged_or_failed(record.name, stand_ins.current(record, hidden, find)))
 

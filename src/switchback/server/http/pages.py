@@ -87,8 +87,13 @@ def routes(
         records = sorted(catalog.within(scope).records.values(), key=lambda record: -record.end_us)
         look, at_us = await survey.look(records, records, scope), now_us()
         rows = [listing.row(each, at_us, look.briefs.get(each.name), look.status) for each in records]
+        shared = catalog.within(scope, shared=True).records.keys() - {each.name for each in records}
         return await _page(
-            "experiments", rows=listing.ordered(rows, look.status.attention), status=look.status, now_us=at_us
+            "experiments",
+            rows=listing.ordered(rows, look.status.attention),
+            shared=[each for each in look.status.experiments if each.name in shared],
+            status=look.status,
+            now_us=at_us,
         )
 
     async def experiment(request: web.Request) -> web.Response:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine, Iterator
-from typing import Any, Literal, NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from aiohttp import web
@@ -19,27 +19,17 @@ from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.credentials import Credential
 from switchback.server.catalog.scope import Scope, check_patterns
+from switchback.server.halting.alerts import Firing, Notification
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import AskedHalt, Halts, KnownExperiment, answering_in_time
 from switchback.server.http.base import began_us, caller, open_to_teams, stops_treatment
 from switchback.server.http.routes import post
+from switchback.server.results.team_view import summary_within
+from switchback.wire.stops import pause_name
 from switchback.wording.format import listed
 
 _ANSWERS: dict[type, int] = {Paused: 200, PartialPause: 503}
 _ID_BYTES = 6
-
-
-class Alert(msgspec.Struct, frozen=True, rename="camel"):
-    status: Literal["firing", "resolved"]
-    labels: dict[str, str] = {}
-    annotations: dict[str, str] = {}
-    starts_at: str = ""
-
-
-class Notification(msgspec.Struct, frozen=True):
-    """What Alertmanager posts to a webhook, in version 4."""
-
-    alerts: list[Alert]
 
 
 class _Choice(msgspec.Struct, frozen=True):
@@ -51,10 +41,13 @@ class _Choice(msgspec.Struct, frozen=True):
 class _Asked(NamedTuple):
     """Of one experiment."""
 
-    stop: str
+    stop: str = ""
     """The name of its pause. Empty if it needs none, or can take no more."""
     is_beyond_token: bool = False
     """Some of the clusters that were asked for are not the caller's."""
+    is_full: bool = False
+    is_dormant: bool = False
+    """It has none of those clusters, but an edit may add one."""
 
 
 def routes(
@@ -69,23 +62,37 @@ def routes(
         tasks.add(task := asyncio.create_task(work))
         task.add_done_callback(tasks.discard)
 
-    def ask(name: str, pause: Pause, scope: Scope, asked: AskedHalt) -> dict[str, _Asked]:
+    def ask(
+        name: str, pause: Pause, scope: Scope, asked: AskedHalt, firing: Firing | None
+    ) -> dict[str, _Asked]:
         """By experiment. It goes by the last read, which the pause's own commit may replace."""
-        found = {}
-        for each, known in halts.last_read.experiments.items():
-            if name in ("", each) and (own := _within(pause, scope, known)):
-                others = {one.id for one in (*known.pauses, *catalog.unstored_pauses(each))} - {own.id}
-                found[each] = _Asked("")
-                if not known.halted and len(others) < MAX_IN_FORCE:
-                    its = msgspec.structs.replace(asked, pause=(each, own))
-                    is_beyond = any(pause.covers(one) and not scope.covers(one) for one in known.clusters)
-                    found[each] = _Asked(halts.ask_pause(its), is_beyond)
-                    if pass_on:
-                        begin(pass_on(found[each].stop, its))
+        every = {each: its for each, its in halts.last_read.experiments.items() if name in ("", each)}
+        reached = {each for each, its in every.items() if _covered(pause, scope, its)}
+        found, asking = dict.fromkeys(reached, _Asked()), list[AskedHalt]()
+        for each, known in every.items() if reached else ():
+            if known.halted or not (own := _within(pause, scope, known)):
+                continue
+            waiting = [one for one in catalog.unstored_pauses(each) if one.id != own.id]
+            if firing:
+                if not (news := firing.news(one for one in (*known.alerted, *waiting) if one.id != own.id)):
+                    continue
+                own = msgspec.structs.replace(own, alerts=news)
+            others = {one.id for one in (*known.pauses, *waiting) if one.id != own.id}
+            if each in reached and len(others) >= MAX_IN_FORCE:
+                found[each] = _Asked(is_full=True)
+                continue
+            is_beyond = any(pause.covers(one) and not scope.covers(one) for one in known.clusters)
+            found[each] = _Asked(pause_name(each, own.id), is_beyond, is_dormant=each not in reached)
+            asking.append(msgspec.structs.replace(asked, pause=(each, own)))
+        for stop, its in zip(halts.ask_pauses(asking), asking, strict=True):
+            if pass_on:
+                begin(pass_on(stop, its))
         begin(disk.save())
         return found
 
-    async def take(by: Credential, name: str, body: PauseRequest) -> Paused | PartialPause:
+    async def take(
+        by: Credential, name: str, body: PauseRequest, firing: Firing | None = None
+    ) -> Paused | PartialPause:
         """For the experiment of that name, or with none for all."""
         check_patterns(body.clusters)
         catalog.check_restored()
@@ -99,27 +106,28 @@ def routes(
             reason=changes.halt_reason(body.reason),
             ends_us=body.for_us and asked.asked_us + body.for_us,
         )
-        found, last_read = ask(name, pause, by.scope, asked), halts.last_read
+        found, last_read = ask(name, pause, by.scope, asked, firing), halts.last_read
         try:
             async with answering_in_time():
                 await catalog.read()
                 if halts.last_read != last_read:  # An experiment may be newer than that read.
-                    found |= ask(name, pause, by.scope, asked)
-                for stop, _ in found.values():
-                    if stop in halts.uncommitted:
-                        await halts.commit(stop)
+                    found |= ask(name, pause, by.scope, asked, firing)
+                await halts.commit_pauses(its.stop for its in found.values())
         except UnavailableError as error:
-            if not found:
+            if not (held := sorted(each for each, its in found.items() if not its.is_dormant)):
                 raise
             text = f"It holds on this server, which commits it when it can. {error}"
-            beyond = sorted(each for each, its in found.items() if its.is_beyond_token)
-            return PartialPause(text, pause.id, sorted(found), await disk.save(), beyond)
+            beyond = [each for each in held if found[each].is_beyond_token]
+            return PartialPause(text, pause.id, held, await disk.save(), beyond)
         seen, now_us = catalog.within(by.scope, shared=True), catalog.known_now().middle_us
-        records = [seen.record_of(name)] if name and not body.clusters else list(map(seen.record_of, found))
+        # An edit may have added one of the clusters meanwhile.
+        woken = {each for each, its in seen.records.items() if any(one.id == pause.id for one in its.pauses)}
+        names = sorted(each for each, its in found.items() if each in woken or not its.is_dormant)
+        records = [seen.record_of(name)] if name and not body.clusters else list(map(seen.record_of, names))
         if name and not records:
             raise InputError(f"{seen.record_of(name).name} is not running on {listed(body.clusters)}.")
-        paused = {one.name: found.get(one.name, _Asked("")) for one in records if one.paused(now_us)}
-        if full := [each for each, its in paused.items() if not its.stop]:
+        paused = {one.name: found.get(one.name, _Asked()) for one in records if one.paused(now_us)}
+        if full := [each for each, its in paused.items() if its.is_full]:
             raise InputError(
                 f"{listed(full)} has {MAX_IN_FORCE} pauses in force, the limit. Halt it instead."
             )
@@ -129,7 +137,7 @@ def routes(
             for own in record.paused(now_us)
             if own.id == pause.id
         }
-        summaries = [Summary.of(each, now_us) for each in records]
+        summaries = [summary_within(each, now_us, by.scope) for each in records]
         beyond = sorted(each for each, its in paused.items() if its.is_beyond_token)
         return Paused(pause.id, summaries, costs, beyond)
 
@@ -149,23 +157,25 @@ def routes(
         """Pause for a webhook of Alertmanager, once for each alert that begins to fire. It never resumes."""
         if not 0 < (for_us := parse_duration_us(query.duration) if query.duration else 1) <= LONGEST_US:
             raise InputError("`duration` must be more than 0, and at most a year.")
-        if not (firing := [each for each in body.alerts if each.status == "firing"]):
+        firing = Firing(body, (query, caller(request).scope.patterns))
+        if not firing.alerts and not body.truncated_alerts:
             return Paused("", [])
-        alert = max(firing, key=lambda each: (each.starts_at, sorted(each.labels.items())))
-        occasion = msgspec.json.encode((alert.labels, alert.starts_at, query), order="sorted")
-        names = listed(sorted({each.labels.get("alertname", "an alert") for each in firing}))
+        alerts = sorted(
+            firing.alerts.values(), key=lambda each: (each.starts_at, sorted(each.labels.items()))
+        )
+        names = listed(sorted({each.labels.get("alertname", "an alert") for each in alerts}))
+        summary = alerts[-1].annotations.get("summary", "") if alerts else ""
         asked = PauseRequest(
-            reason=f"Alertmanager: {names}. {alert.annotations.get('summary', '')}".strip(" ."),
+            reason=f"Alertmanager: {names}. {summary}".strip(" .:"),
             clusters=tuple(query.cluster),
             for_us=for_us if query.duration else None,
-            request=blake3(occasion).hexdigest(),
+            request=firing.request,
         )
-        return await take(caller(request), query.experiment, asked)
+        return await take(caller(request), query.experiment, asked, firing)
 
     async def lift(name: str, by: Credential, request: str, meant: frozenset[str]) -> Resumed:
-        for stop in [key for key, one in halts.uncommitted.items() if one.pause and one.pause[0] == name]:
-            if stop in halts.uncommitted:
-                await halts.commit(stop)
+        waiting = halts.uncommitted.items()
+        await halts.commit_pauses([key for key, one in waiting if one.pause and one.pause[0] == name])
         record = await catalog.resume(name, by.id, request, meant)
         lifted = [each for each in record.pauses if each.lifted_in == request]
         now_us = catalog.known_now().middle_us
@@ -188,7 +198,8 @@ def routes(
         now_us, found = catalog.known_now().middle_us, Resumed([], [], [])
         for name, record in list(catalog.within(caller(request).scope).records.items()):
             is_retry = any(each.lifted_in == body.request for each in record.pauses)
-            is_paused = record.paused(now_us) or catalog.unstored_pauses(name)
+            is_paused = bool(record.paused(now_us) or catalog.unstored_pauses(name))
+            is_paused |= record.halted_us is None and any(not each.until_us for each in record.dormant_pauses)
             if record.can_resume and now_us < record.experiment.end_us:
                 found.refused.append(
                     f"A restore stopped {name}, and forgot any halt that followed the backup. "
@@ -213,15 +224,22 @@ def routes(
     ]
 
 
+def _covered(pause: Pause, scope: Scope, known: KnownExperiment) -> list[str]:
+    return sorted(each for each in known.clusters if pause.covers(each) and scope.covers(each))
+
+
 def _within(pause: Pause, scope: Scope, known: KnownExperiment) -> Pause | None:
-    """As far as the token reaches. None if that leaves none of the experiment's clusters."""
-    if not (covered := [each for each in known.clusters if pause.covers(each) and scope.covers(each)]):
-        return None
-    if scope.is_whole or (pause.clusters and scope.covers_all(pause.clusters)):
+    """As far as the token reaches. None if that leaves no cluster."""
+    if scope.is_whole:
         return pause
-    return msgspec.structs.replace(
-        pause, clusters=tuple(sorted(covered)) if pause.clusters else scope.patterns
-    )
+    if not pause.clusters:
+        return msgspec.structs.replace(pause, clusters=scope.patterns)
+    # Where one pattern lies within the other, it stays a pattern, and covers clusters that join later.
+    asked = Scope(pause.clusters)
+    patterns = (*filter(scope.covers, pause.clusters), *filter(asked.covers, scope.patterns))
+    rest = (each for each in _covered(pause, scope, known) if not (patterns and Scope(patterns).covers(each)))
+    clusters = tuple(dict.fromkeys((*patterns, *rest)))
+    return msgspec.structs.replace(pause, clusters=clusters) if clusters else None
 
 
 def _notes(record: ExperimentRecord, lifted: list[Pause]) -> Iterator[str]:

@@ -33,6 +33,7 @@ from switchback.server.http.questions import Question, Questions
 from switchback.server.placement.heartbeat import Member
 from switchback.server.results.briefs import Basis, Judged
 from switchback.server.results.outliving import outliving
+from switchback.server.results.team_view import for_its_readers
 from switchback.service.bodies import read_body
 
 T = TypeVar("T")
@@ -90,7 +91,7 @@ class ReaderLink:
         ]
 
     async def basis(self, record: ExperimentRecord) -> Basis:
-        return await self._questions.ask("basis", record, Basis)
+        return for_its_readers(await self._questions.ask("basis", record, Basis), record, self._catalog)
 
     async def verdict(self, record: ExperimentRecord) -> Judged:
         question = msgspec.json.encode(Question.of("verdict", record))

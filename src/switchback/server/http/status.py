@@ -9,6 +9,7 @@ from switchback.api.status import Status
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule.pauses import Pause
 from switchback.schedule.versions import ExperimentRecord
+from switchback.server.catalog.scope import WHOLE, Scope, check_patterns
 from switchback.server.core import Core
 from switchback.server.halting.halt_status import stop_name
 from switchback.server.http.base import (
@@ -19,19 +20,23 @@ from switchback.server.http.base import (
     works_offline,
 )
 from switchback.server.http.routes import get, post
-from switchback.server.results.halted import exposures_of
+from switchback.server.results.halted import exposures_of, left_behind
 from switchback.server.results.owners import Owners, nodes_of
 from switchback.server.results.survey import Survey, recent
-from switchback.server.results.team_view import report_within
+from switchback.server.results.team_view import exposures_within
 from switchback.wire.vouch import MAX_QUESTION_BYTES, CacheFinding
 
 
 class _Stops(msgspec.Struct, frozen=True):
-    experiment: list[str]
+    experiment: list[str] = []
     pause: str = ""
     """Its id. Without one, or for an experiment that is over, the answer is about the halt or the end."""
     explain: int = 0
     """With 1, say why each node of the first experiment owes no receipt."""
+    ended: int = 0
+    """With 1, add every experiment that is over and has left something on treatment."""
+    cluster: list[str] = []
+    """Patterns. With some, the answer is about those clusters alone."""
 
 
 def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
@@ -70,8 +75,7 @@ def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
         if core.catalog.within(scope, shared=True).record_of(name).halted_us is None:
             await core.catalog.read()  # Another server may have just taken the halt.
         record = core.catalog.within(scope, shared=True).record_of(name)
-        reports = [report_within(report, scope) for report in await owners.reports()]
-        return exposures_of(core.catalog.within(scope, shared=True), record, reports)
+        return exposures_within(exposures_of(core.catalog, record, await owners.reports()), scope)
 
     def pause_of(record: ExperimentRecord, id: str) -> Pause | None:
         is_over = (now := core.catalog.now()) and record.state(now.low_us) == "finished"
@@ -88,11 +92,17 @@ def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
         scope = caller(request).scope
         if not core.catalog.revision:
             raise UnavailableError("This server has had no quorum since it started.")
+        if not (query.experiment or query.ended):
+            raise InputError("The query needs `experiment`, or `ended=1`.")
+        check_patterns(query.cluster)
+        seen, explained = core.catalog.within(scope, shared=True), ""
+        for first in map(seen.record_of, query.experiment[:1]):
+            explained = stop_name(first, pause_of(first, query.pause)) if query.explain else ""
+        reports = await owners.reports(explained=explained)
         seen = core.catalog.within(scope, shared=True)
-        first = seen.record_of(query.experiment[0])
-        explained = stop_name(first, pause_of(first, query.pause)) if query.explain else ""
-        reports = [report_within(report, scope) for report in await owners.reports(explained=explained)]
-        seen, found = core.catalog.within(scope, shared=True), {}
+        # With no fleet time, each experiment that was named says so.
+        adds_ended = query.ended and (core.catalog.now() or not query.experiment)
+        found = left_behind(core.catalog, reports, scope) if adds_ended else {}
         for record in map(seen.record_of, query.experiment):
             pause = pause_of(record, query.pause)
             if (
@@ -102,11 +112,16 @@ def routes(core: Core, owners: Owners, survey: Survey) -> list[web.RouteDef]:
             ):
                 found[record.name] = [Exposure("cluster", "", "", "It is running, or has been resumed.")]
             else:
-                found[record.name] = exposures_of(seen, record, reports, pause)
-        passed_over = [
-            one for report in reports for reach in report.halt_statuses for one in reach.passed_over
-        ]
-        return Receipts(found, passed_over)
+                found[record.name] = exposures_of(core.catalog, record, reports, pause)
+        asked = Scope(tuple(query.cluster)) if query.cluster else WHOLE
+        shown = {
+            name: exposures_within(
+                [each for each in its if not each.cluster or asked.covers(each.cluster)], scope
+            )
+            for name, its in found.items()
+        }
+        passed_over = (one for report in reports for each in report.halt_statuses for one in each.passed_over)
+        return Receipts(shown, [one for one in passed_over if scope.covers(one.cluster)])
 
     return [
         get("/v1/status", status),

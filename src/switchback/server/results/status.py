@@ -9,8 +9,8 @@ from switchback.api.status import Concern, ExperimentStatus, Status
 from switchback.ledger.targets import CacheTrouble
 from switchback.schedule.forecast import DiskForecast
 from switchback.schedule.versions import ExperimentRecord
-from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
+from switchback.server.catalog.scope import WHOLE, Scope
 from switchback.server.results import nodes
 from switchback.server.results.all_clear import receipts_of
 from switchback.server.results.blindness import of_blindness
@@ -19,6 +19,7 @@ from switchback.server.results.denials import lasting, of_denials
 from switchback.server.results.halted import of_ends, of_halts, of_lost_experiments, of_pauses
 from switchback.server.results.owners import SelfReport, served_clusters
 from switchback.server.results.rollback import of_rollback
+from switchback.server.results.team_view import clusters_within, report_within, summary_within
 from switchback.wire.vouch import Trouble
 from switchback.wording import concerns, states
 from switchback.wording.disk import MAKE_ROOM, outlook
@@ -35,11 +36,14 @@ _HARMLESS_NOW = "converging", "no_agent", "down"
 
 
 def status_of(
-    catalog: Catalog,
-    reports: Sequence[SelfReport],
+    install: Catalog,
+    all_reports: Sequence[SelfReport],
     disk: DiskForecast | None = None,
     from_seals: Sequence[Concern] = (),
+    scope: Scope = WHOLE,
 ) -> Status:
+    catalog, reports = install.within(scope), [report_within(each, scope) for each in all_reports]
+    whole = install, all_reports, scope
     now_us = now.middle_us if (now := catalog.now()) else None
     servers = [report.server for report in reports]
     working = of_working_servers(reports)
@@ -53,9 +57,9 @@ def status_of(
     )
     of_caches = [_of_cache(each, _under_way_on(catalog, each.cluster)) for each in caches]
     problems = [*_problems(catalog, reports, served), *(c for c in of_caches if c.urgent)]
-    pauses = list(of_pauses(catalog, reports))
-    problems[:0] = *of_halts(catalog, reports), *(c for c in pauses if c.urgent), *of_ends(catalog, reports)
-    problems += of_lost_experiments(catalog, reports)
+    pauses = list(of_pauses(*whole))
+    problems[:0] = *of_halts(*whole), *(c for c in pauses if c.urgent), *of_ends(*whole)
+    problems += of_lost_experiments(*whole)
     problems += of_rollback(catalog)
     if disk and disk.full_at_us:
         problems.append(Concern("install", f"{outlook(disk)} {MAKE_ROOM}", urgent=True))
@@ -66,8 +70,8 @@ def status_of(
         waiting = nodes.with_overdue(records, waiting, now_us)
         notes[:0] = nodes.of_empty_clusters(records, served, {roster.cluster for roster in rosters}, now_us)
         experiments = [
-            _experiment(one, waiting, now_us, receipts_of(catalog, one, reports, now_us))
-            for one in records.values()
+            _experiment(one, waiting, now_us, scope, *receipts_of(install, one, all_reports, now_us, scope))
+            for one in install.within(scope, shared=True).records.values()
         ]
         denials = lasting([denial for report in reports for denial in report.denials])
         denied = {denial.cluster for denial in denials}  # Their nodes are not silent, and must not be marked.
@@ -103,9 +107,14 @@ def of_working_servers(reports: Sequence[SelfReport]) -> list[SelfReport]:
 
 
 def _experiment(
-    record: ExperimentRecord, waiting: list[WaitingBlock], now_us: int, receipts: str
+    record: ExperimentRecord,
+    waiting: list[WaitingBlock],
+    now_us: int,
+    scope: Scope,
+    receipts: str,
+    unconfirmed: list[str],
 ) -> ExperimentStatus:
-    summary, clusters = Summary.of(record, now_us), record.clusters()
+    summary, clusters = summary_within(record, now_us, scope), clusters_within(record, scope)
     phase = states.phase_of(summary, all(block.experiment != record.name for block in waiting))
     return ExperimentStatus(
         name=record.name,
@@ -116,6 +125,7 @@ def _experiment(
         phase=phase,
         progress=states.progress(summary, phase),
         receipts=receipts,
+        unconfirmed=unconfirmed,
     )
 
 

@@ -93,9 +93,8 @@ class Survey:
                 *of_absent_members(etcd_problems.keys() - {report.server.name for report in reports}),
             ]
         disk = None if quick else self._forecaster.as_it_stands(reports)
-        hidden = self._catalog.records.keys() - catalog.records.keys()
-        reports = [report_within(report, scope, hidden) for report in reports]
-        status = status_of(catalog, reports, disk, found)
+        status = status_of(self._catalog, reports, disk, found, scope)
+        reports = [report_within(report, scope) for report in reports]
         can_bear = tolerance_now(status.servers, etcd_problems, self._membership.assignment.homes)
         return Look(replace(status, can_bear=can_bear), reports, briefs)
 

@@ -1,4 +1,4 @@
-"""Open bugs in pauses and halts, each beside the case that is right."""
+"""Pauses and halts. Each case that was or is a bug stands beside one that was right."""
 
 import asyncio
 import json
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from switchback.analysis.results import results
 from switchback.api.credentials import token_hash
 from switchback.api.status import ServerStatus
+from switchback.errors import InputError
 from switchback.node import halt_file
 from switchback.schedule import changes
 from switchback.schedule.pauses import Pause
@@ -21,7 +22,9 @@ from switchback.server.catalog.scope import Scope
 from switchback.server.halting.halt_status import HaltStatus, UnconfirmedTarget
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.http import status
+from switchback.server.results.briefs import Basis
 from switchback.server.results.owners import SelfReport
+from switchback.server.results.team_view import for_its_readers
 from tests.analysis import worlds
 from tests.schedule.served import TOKENS, application
 from tests.schedule.test_pause_api import ALERT, notification, where
@@ -78,7 +81,7 @@ async def ask(world, tmp_path, monkeypatch):
     return ask
 
 
-@pytest.mark.parametrize("pattern", ["*", bug("eu-*", "A team's halt checks only its own clusters.")])
+@pytest.mark.parametrize("pattern", ["*", "eu-*"])
 async def test_a_halt_is_not_confirmed_while_any_cache_is_on_treatment(world, monkeypatch, pattern):
     catalog = world.server()
     await catalog.create(experiment(weights={"eu-1": 1.0, "us-1": 1.0}), "ann", "made")
@@ -107,7 +110,7 @@ def test_the_manuals_halt_file_is_seen_from_any_folder(tmp_path, monkeypatch, fo
     expect(halt_file.HaltFile(tmp_path / folder).present(), "It sees no halt file.")
 
 
-@pytest.mark.parametrize("name", ["shared", bug("us", "A pause is stored only where its pattern matches.")])
+@pytest.mark.parametrize("name", ["shared", "us"])
 async def test_a_cluster_that_an_edit_adds_stays_paused(ask, name):
     await ask("/v1/pause", {"clusters": ["eu-*"]})
     clusters = ("eu-1", "us-1") if name == "shared" else ("us-1", "us-2")
@@ -116,7 +119,7 @@ async def test_a_cluster_that_an_edit_adds_stays_paused(ask, name):
     expect(paused[name] == [["eu-*"]], paused)
 
 
-@pytest.mark.parametrize("first", [3.0, bug(1.0, "A request is remembered only if it changed something.")])
+@pytest.mark.parametrize("first", [3.0, 1.0])
 async def test_a_repeated_apply_undoes_no_later_edit(ask, first):
     def weighing(weight, request):
         body = submission("us", "us-1", "us-2") | {"request": request}
@@ -131,7 +134,7 @@ async def test_a_repeated_apply_undoes_no_later_edit(ask, first):
     expect(after["version"] == before["version"], (before["version"], after["version"]))
 
 
-@pytest.mark.parametrize("new", [LATER, bug(EARLIER, "Only a group's latest alert is remembered.")])
+@pytest.mark.parametrize("new", [LATER, EARLIER])
 async def test_a_new_alert_pauses(ask, new):
     await ask("/v1/alertmanager", notification(EARLIER if new is LATER else LATER))
     await ask("/v1/resume", {})
@@ -140,7 +143,7 @@ async def test_a_new_alert_pauses(ask, new):
     expect(all(paused.values()), paused)
 
 
-@pytest.mark.parametrize("left", [LATER, bug(EARLIER, "Only a group's latest alert is remembered.")])
+@pytest.mark.parametrize("left", [LATER, EARLIER])
 async def test_an_alert_that_ends_does_not_undo_a_resume(ask, left):
     await ask("/v1/alertmanager", notification(EARLIER, LATER))
     await ask("/v1/resume", {})
@@ -173,15 +176,90 @@ def test_a_short_pause_that_no_seal_shows_does_not_hold_the_verdict_up(block):
     expect(found.verdict == "better", found.headline)
 
 
-@pytest.mark.parametrize("name", ["us", bug("shared", "The answer holds the whole summary.")])
+@pytest.mark.parametrize("name", ["us", "shared"])
 async def test_a_teams_pause_shows_nothing_of_another_teams(ask, name):
     await ask(f"/v1/experiments/{name}/pause", {"clusters": ["us-1"], "reason": "a private matter"})
     _, answer = await ask("/v1/pause", {}, "eu")
     expect("a private matter" not in str(answer), answer)
 
 
-@pytest.mark.parametrize("pattern", ["*-1", bug("eu-*", "A team lists only what is wholly its own.")])
+@pytest.mark.parametrize("pattern", ["*-1", "eu-*"])
 async def test_a_team_sees_the_experiment_that_runs_on_its_cluster(ask, pattern):
     await ask("/v1/credentials", {"sha256": token_hash("team"), "role": "reader", "clusters": [pattern]})
     _, answer = await ask("/v1/experiments", token="team")
     expect("shared" in str(answer), answer)
+
+
+async def test_a_resume_lifts_a_pause_that_no_cluster_has_woken(ask):
+    await ask("/v1/pause", {"clusters": ["eu-*"]})
+    await ask("/v1/resume", {})
+    _, change = await ask("/v1/experiments/us/edit", submission("us", "us-1", "eu-2"))
+    assert change["paused"] == [] and await where(ask) == {"shared": [], "us": []}
+
+
+async def test_a_teams_pause_holds_for_a_cluster_that_joins_after_its_experiment_has_gone(ask):
+    await ask("/v1/pause", {}, "eu")
+    await ask("/v1/experiments/shared/halt", {})
+    _, change = await ask("/v1/experiments/us/edit", submission("us", "us-1", "eu-2"))
+    assert [each["clusters"] for each in change["paused"]] == [["eu-*"]]
+
+
+async def test_a_history_has_only_the_patterns_of_its_own_clusters(ask):
+    await ask("/v1/pause", {"clusters": ["eu-*", "us-2"]})
+    assert await where(ask) == {"shared": [["eu-*"]], "us": [["us-2"]]}
+    assert "eu-" not in str((await ask("/v1/histories"))[1][1])
+    await ask("/v1/experiments/us/edit", submission("us", "us-2", "eu-2"))
+    assert (await where(ask))["us"] == [["eu-*", "us-2"]]
+
+
+async def test_a_repeated_apply_puts_back_no_webhook(ask, world):
+    first = submission("us", "us-1", "us-2") | {"request": "once", "webhook": ""}
+    await ask("/v1/experiments/us/apply", first)
+    await ask("/v1/experiments/us/apply", first | {"request": "later", "webhook": "https://chat.example/a"})
+    await ask("/v1/experiments/us/apply", first)
+    await (catalog := world.server()).read()
+    assert catalog.records["us"].webhook == "https://chat.example/a"
+
+
+async def test_an_edit_that_was_held_up_undoes_no_later_one(world):
+    await (catalog := world.server()).create(planned := experiment(), "ann", "made")
+    began_us = world.now_us
+    world.now_us += 2 * S
+    await catalog.edit(replace(planned, blocks=80), "bob", "later")
+    seen = await catalog.edit_seen(planned.name, "ann", "held", began_us)
+    with pytest.raises(InputError, match="was changed after this request was first sent"):
+        await catalog.edit(replace(planned, blocks=90), "ann", "held", seen=seen)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "left_out", "pauses"),
+    [("ab", 2, False), ("bc", 1, False), ("d", 0, False), ("ab", 3, True), ("cde", 0, True)],
+)
+async def test_alerts_that_a_notification_leaves_out_pause_once(ask, hosts, left_out, pauses):
+    def of(hosts, left_out):
+        alerts = (ALERT | {"labels": {"host": host}} for host in hosts)
+        return notification(*alerts) | {"truncatedAlerts": left_out}
+
+    await ask("/v1/alertmanager", of("ab", 2))
+    await ask("/v1/resume", {})
+    await ask("/v1/alertmanager", of(hosts, left_out))
+    assert [bool(each) for each in (await where(ask)).values()] == [pauses] * 2
+
+
+async def test_a_pause_of_many_experiments_takes_few_writes(ask, world):
+    for number in range(100):
+        await world.server().create(experiment(name=f"e{number}", control={}, treatment={}))
+    calls = world.store.calls
+    _, answer = await ask("/v1/pause", {})
+    assert [bool(each["paused"]) for each in answer["experiments"]] == [True] * 102
+    assert world.store.calls - calls < 15
+
+
+def test_a_new_team_has_the_stored_headline_worked_out_again():
+    def key(*patterns):
+        credentials = {each: Mock(role="reader", revoked=False, scope=Scope((each,))) for each in patterns}
+        catalog = Mock(access=Mock(credentials=credentials))
+        return for_its_readers(Basis("seals", True, True), ExperimentRecord.begin(planned), catalog).key
+
+    planned = experiment(weights={"eu-1": 1.0})
+    assert key("*") == key("*", "us-*") != key("*", "eu-*")
