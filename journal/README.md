@@ -61,6 +61,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 
 ### The schedule, halts and time
 
+- [One reading of a stop, and requests that come late](one-reading-of-a-stop.md)
 - [How far ahead to freeze, and how often](frozen-horizon.md)
 - [Format 6: seals say who lacked the arm, and who went unwatched](format-6.md)
 - [Format 8, and what else differs from 0.8.0](format-8.md)

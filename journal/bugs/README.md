@@ -13,6 +13,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The agent vouched from the server that its address had left](agent-vouches-from-the-server-that-an-address-left.md)
 - [Two live agents with one name vouched for each other's caches](agents-of-one-name.md)
 - [An agent's write was taken for a rollback by hand](agents-write-taken-for-a-rollback.md)
+- [The webhook missed a new alert, and repeated an old one](alerts-missed-and-repeated.md)
 - [All servers came back from older disks in silence](all-servers-rolled-back.md)
 - [A large analysis could kill the reader](analysis-outgrows-memory.md)
 - [analyze shipped a rollout, and runs without twelve hours on treatment](analyze-shipped-a-rollout.md)
@@ -91,6 +92,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A first start could log that the metadata was lost](early-owner-finds-no-metadata.md)
 - [Removing a guardrail or a cluster turned harmful into Ship it](edit-cleared-harm.md)
 - [Nodes that are cut off have no thresholds after an edit, or before the start](edit-disarms-cut-off-nodes.md)
+- [An edit ran treatment on a paused cluster](edit-runs-treatment-on-a-paused-cluster.md)
 - [`remove` blamed a sound server during an election](election-blames-a-sound-server.md)
 - [Nodes ignored the grants of an install that started again empty](emptied-install-cannot-grant.md)
 - [A majority of etcd's members returned with empty disks, and nobody was told](emptied-majority-rejoins-in-silence.md)
@@ -215,6 +217,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Kubernetes refused the Secrets of an install on S3](kubernetes-secrets-too-large.md)
 - [In a large fleet, one cut link between servers got healthy nodes named](large-fleet-named-for-a-cut-link.md)
 - [One large page, or one small OTLP request, stopped the agent's loop](large-page-kills-agent.md)
+- [A repeated `apply` undid a later edit](late-apply-undoes-an-edit.md)
 - [A very late halt made `audit` fail a sound seal](late-halt-breaks-audit.md)
 - [After a reboot, late Hellos set fleet time back](late-hello-sets-time-back.md)
 - [Requests and nodes that were lost only late in a hold were missed](late-losses-in-a-hold.md)
@@ -298,6 +301,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A partial halt was dated by one server's wall clock](partial-halt-dated-by-wall-clock.md)
 - [A driver that stood alone for a moment used up another cache's place](passing-driver-takes-a-place.md)
 - [Returning harm was waited out for longer than a block](patience-outlasted-short-blocks.md)
+- [`pause --all` took 22 s to commit with 100 experiments](pause-all-commits-one-by-one.md)
+- [`pause --all` overlooked a cache that an ended experiment had left on treatment](pause-all-overlooks-what-has-ended.md)
 - [`pause --all` failed after an experiment's planned end](pause-fails-after-a-planned-end.md)
 - [A server's pause was made up twice](pause-is-made-up-twice.md)
 - [A pause on control put made-up values in every quantile](pause-on-control-made-up-quantiles.md)
@@ -360,6 +365,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cache's restart was taken for a move of its address](restart-taken-for-a-move.md)
 - [A restarted agent forgot a write that had yet to land](restarted-agent-forgot-a-write.md)
 - [An agent that was restarted with a new `--setting` never excluded anything again](restarted-agent-never-excludes.md)
+- [A restarted relay forgot workers that were on treatment](restarted-relay-forgets-workers.md)
 - [A cache that only restarted as its agent stopped was retired](restarting-cache-was-retired.md)
 - [Harm ran on while servers restarted in turn](restarts-in-turn-hid-harm.md)
 - [A restore of a backup from after a jump back by 0.4.0 stopped its shards](restore-after-an-old-jump-back.md)
@@ -455,6 +461,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Harmful experiments that were suspended together kept excusing each other](suspended-together.md)
 - [A run that was suspended throughout was told to fix its recording](suspension-blamed-the-recording.md)
 - [Harm ran on when the watch changed servers](takeover-lost-harm.md)
+- [A team's halt exited with 0 over another team's treatment](teams-halt-vouches-for-others.md)
+- [Teams saw other teams' words, and not their own cluster's treatment](teams-see-too-much-and-too-little.md)
 - [Tests were eased, and the manual dropped promises, without a word](tests-and-manual-were-eased.md)
 - [The time on treatment is assumed (open)](time-on-treatment-is-assumed.md)
 - [analyze counted a spreadsheet's total as a cluster](total-counted-as-a-cluster.md)

@@ -263,3 +263,12 @@ def test_a_new_team_has_the_stored_headline_worked_out_again():
 
     planned = experiment(weights={"eu-1": 1.0})
     assert key("*") == key("*", "us-*") != key("*", "eu-*")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=OpenBugError, reason="Patterns are set apart only as a pause is stored."
+)
+def test_a_pause_of_the_last_release_shows_no_pattern_of_another_teams():
+    pauses = (Pause(id="a", from_us=1, clusters=("a", "secret-*")),)
+    shown = replace(ExperimentRecord.begin(experiment()), pauses=pauses).public()
+    expect("secret" not in str(shown), shown.pauses)

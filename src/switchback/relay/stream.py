@@ -44,7 +44,7 @@ class RelayStream(Stream):
         self.old_tables_end_us = 0
 
     def start(self) -> None:
-        if any(client.hello.applies for client in self.clients.live):
+        if self.clients.has_treated_children or any(client.hello.applies for client in self.clients.live):
             self._report_callbacks()
         self._keep_reviewing()
         super().start()

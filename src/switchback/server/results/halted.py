@@ -97,8 +97,8 @@ def of_pauses(catalog: Catalog, reports: Sequence[SelfReport], scope: Scope = WH
     """Each paused experiment, and what `pause` would say of it now, if that is anything."""
     if (now := catalog.now()) is None:
         return
-    for record in _stoppable(catalog, scope):
-        name, pauses = record.name, in_force(catalog, record, now.middle_us)
+    for name, record in _stoppable(catalog, scope).items():
+        pauses = in_force(catalog, record, now.middle_us)
         resume = shlex.join(["switchback", "resume", name]) * scope.covers_all(record.named_clusters())
         if record.can_resume and now.middle_us < record.experiment.end_us:
             text = (
@@ -123,8 +123,8 @@ def left_behind(
     now_us = catalog.known_now().middle_us
     owing = [each for each in _halt_statuses(reports) if _owes(each)]
     found = {
-        record.name: exposures_of(catalog, record, reports, needs_quorum=False)
-        for record in _stoppable(catalog, scope)
+        name: exposures_of(catalog, record, reports, needs_quorum=False)
+        for name, record in _stoppable(catalog, scope).items()
         if record.state(now_us) in ("halted", "finished")
         if now_us < _ended_us(record) + _HANDED_OVER_US or _may_owe(catalog, record, owing, now_us)
     }
@@ -145,17 +145,15 @@ def of_halts(catalog: Catalog, reports: Sequence[SelfReport], scope: Scope = WHO
     if (now := catalog.now()) is None:
         return
     owing = [each for each in _halt_statuses(reports) if _owes(each)]
-    for record in _stoppable(catalog, scope):
+    for name, record in _stoppable(catalog, scope).items():
         if record.halted_us is None or not _may_owe(catalog, record, owing, now.middle_us):
             continue
         found, leased = exposures_of(catalog, record, reports), is_leased(record, now.middle_us)
         if texts := _texts([each for each in found if leased or each.kind != "cluster"], scope):
             if record.can_resume:  # A halt would tell no more, and would be final.
-                yield _concern(record.name, "is paused by a restore", texts)
+                yield _concern(name, "is paused by a restore", texts)
             else:
-                yield _concern(
-                    record.name, "is halted", texts, shlex.join(["switchback", "halt", record.name])
-                )
+                yield _concern(record.name, "is halted", texts, shlex.join(["switchback", "halt", name]))
 
 
 def of_ends(catalog: Catalog, reports: Sequence[SelfReport], scope: Scope = WHOLE) -> Iterator[Concern]:
@@ -164,8 +162,8 @@ def of_ends(catalog: Catalog, reports: Sequence[SelfReport], scope: Scope = WHOL
     if (now := catalog.now()) is None:
         return
     owed = {each.experiment for one in _halt_statuses(reports) for each in one.unconfirmed}
-    for record in _stoppable(catalog, scope):
-        if record.name not in owed and not record.may_lag(now.middle_us):
+    for name, record in _stoppable(catalog, scope).items():
+        if name not in owed and not record.may_lag(now.middle_us):
             continue
         is_due = record.state(now.middle_us - HEARD_WITHIN_US) == "finished"
         if is_due or (record.open_pauses and record.state(now.middle_us) == "finished"):
@@ -176,7 +174,7 @@ def of_ends(catalog: Catalog, reports: Sequence[SelfReport], scope: Scope = WHOL
                 if is_due or any(pause.covers(each.cluster) for pause in record.open_pauses)
             ]
             if texts := _texts(found, scope):
-                yield _concern(record.name, "has ended", texts)
+                yield _concern(name, "has ended", texts)
 
 
 def of_lost_experiments(
@@ -207,8 +205,8 @@ def _of_lost(catalog: Catalog, reports: Sequence[SelfReport], scope: Scope) -> d
     return found
 
 
-def _stoppable(catalog: Catalog, scope: Scope) -> Iterator[ExperimentRecord]:
-    return (each for each in catalog.records.values() if scope.covers_any(each.named_clusters()))
+def _stoppable(catalog: Catalog, scope: Scope) -> dict[str, ExperimentRecord]:
+    return {name: each for name, each in catalog.records.items() if scope.covers_any(each.named_clusters())}
 
 
 def _halt_statuses(reports: Sequence[SelfReport]) -> Iterator[HaltStatus]:
