@@ -24,7 +24,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks import bulk, bulk_totals, machines_meter, machines_report, scale, time_table
+from benchmarks import bulk, bulk_totals, machines_meter, machines_report, recovery_table, scale, time_table
 from benchmarks.machines_run import SETTLE_S, Answered, Conducted, Halt, Run, Sealed
 from benchmarks.main_job import Reader
 from switchback.cli.client import Client
@@ -121,7 +121,7 @@ def report(options: argparse.Namespace) -> None:
     figures = machines_report.figures(run, options.cut_off)
     scale.show(figures, options.json)
     if not options.json:
-        print("\n" + time_table.markdown(run))
+        print("\n" + time_table.markdown(run) + "\n\n" + recovery_table.markdown(run))
     if figures["problems"]:
         sys.exit("The run failed.")
 

@@ -1,17 +1,12 @@
 """The figures of a run of `machines.py`, from the files that its machines wrote."""
 
-import datetime
-import json
 import math
-import re
 from collections import Counter
-from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from benchmarks import bulk, bulk_totals
-from benchmarks.machines_meter import Sample
 from benchmarks.machines_run import SETTLE_S, Conducted, Run, Window
 from benchmarks.main_job import spread
 
@@ -30,7 +25,7 @@ def figures(run: Run, cut_off: list[str]) -> dict[str, Any]:
         doubted = sum(held.doubted for held in holdings["eviction"].values())
     else:
         problems.append("the servers' totals were not collected")
-    downs = _declared_down(run.folder, meters, load, cut_off)
+    downs = _declared_down(run, cut_off)
     found: dict[str, Any] = {
         "problems": problems[:5] + [f"{len(problems)} in all"] * (len(problems) > 5),
         "recorded": record.total("recorded"),
@@ -114,15 +109,12 @@ def _window(run: Run, window: Window) -> dict[str, Any]:
     }
 
 
-def _declared_down(
-    folder: Path, meters: dict[str, list[Sample]], load: bulk.Load, cut_off: list[str]
-) -> list[tuple[str, float, bool]]:
+def _declared_down(run: Run, cut_off: list[str]) -> list[tuple[str, float, bool]]:
     """From the servers' logs: who, when in the load, and whether it had been running all along."""
-    said = []
-    for file in folder.rglob("*.log"):
-        for line in file.read_text().splitlines():
-            if match := re.search(r'"server (\S+) is down', line):
-                said.append((datetime.datetime.fromisoformat(json.loads(line)["ts"]).timestamp(), match[1]))
+    load, meters = run.seen.load, run.meters
+    said = [
+        (each.at_s, each.message.split()[1]) for each in run.said(r"server \S+ is down", Window(0, math.inf))
+    ]
     downs, last_s = [], dict[str, float]()
     for at_s, name in sorted(said):
         if at_s >= load.start - load.ramp and at_s - last_s.get(name, -math.inf) > 2:

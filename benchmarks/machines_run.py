@@ -1,7 +1,11 @@
 """A run of `machines.py`, as the files of its machines tell it."""
 
+import datetime
+import json
+import re
 from collections import Counter
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
@@ -54,6 +58,14 @@ class Window(NamedTuple):
     to_s: float
 
 
+class Said(NamedTuple):
+    """A line of a server's log."""
+
+    at_s: float
+    server: str
+    message: str
+
+
 @dataclass
 class Run:
     folder: Path
@@ -101,6 +113,20 @@ class Run:
 
     def recovery(self, fault_at: int) -> Window:
         return Window(self.seen.load.start + fault_at - 2, self.seen.load.start + fault_at + RECOVERY_S - 2)
+
+    def said(self, pattern: str, window: Window) -> list[Said]:
+        """In order of time."""
+        within = (each for each in self._said if window.from_s <= each.at_s < window.to_s)
+        return [each for each in within if re.match(pattern, each.message)]
+
+    @cached_property
+    def _said(self) -> list[Said]:
+        return sorted(
+            Said(datetime.datetime.fromisoformat(entry["ts"]).timestamp(), file.stem, entry["msg"])
+            for file in self.folder.rglob("*.log")
+            for line in file.read_text().splitlines()
+            if line.startswith('{"ts"') and line.endswith("}") and (entry := json.loads(line))
+        )
 
     def samples(self, server: str, window: Window) -> list[Sample]:
         return [each for each in self.meters[server] if window.from_s < each.second <= window.to_s]

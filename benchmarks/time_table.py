@@ -23,7 +23,7 @@ def markdown(run: Run) -> str:
     }
     if seals := run.seen.seals:
         end_s = max(each.end_s for each in seals)
-        delay_s = _quantiles(Counter(each.delay_s for each in seals if each.end_s == end_s))[1]
+        delay_s = quantiles(Counter(each.delay_s for each in seals if each.end_s == end_s))[1]
         windows["From a block's end until 90% are sealed"] = Window(end_s, end_s + int(delay_s) + 1)
     parts = _limits(run), _phases(run), _machines(run, windows), _owners(run, windows), _servers(run)
     return "\n\n".join(parts)
@@ -66,7 +66,7 @@ def _limits(run: Run) -> str:
         lines.insert(
             0, ["Seconds from the first row to `results`", f"{took_s:.1f}", f"{due_s + wait_s:.1f}", how]
         )
-    return _table(["", "Measured", "Limit", "How the limit is counted"], lines)
+    return table(["", "Measured", "Limit", "How the limit is counted"], lines)
 
 
 def _phases(run: Run) -> str:
@@ -76,15 +76,15 @@ def _phases(run: Run) -> str:
     whole = Window(run.steady.from_s, float("inf"))
     phases: dict[str, Counter[float]] = {
         "A server is ready": Counter(ready.values()),
-        "A node joins, before the load": _waits(record, "joining", before[0]),
-        "A node joins, under load": _waits(record, "joining", before[1]),
-        "A batch is answered, as the load sets in": _waits(record, "answer", Window(0, run.steady.from_s)),
-        "The same, steady": _waits(record, "answer", Window(run.steady.from_s, run.steady.to_s - 5)),
-        **{f"The same, fault at {at} s": _waits(record, "answer", run.recovery(at)) for at in run.faults_at},
+        "A node joins, before the load": waits(record, "joining", before[0]),
+        "A node joins, under load": waits(record, "joining", before[1]),
+        "A batch is answered, as the load sets in": waits(record, "answer", Window(0, run.steady.from_s)),
+        "The same, steady": waits(record, "answer", Window(run.steady.from_s, run.steady.to_s - 5)),
+        **{f"The same, fault at {at} s": waits(record, "answer", run.recovery(at)) for at in run.faults_at},
         **{
             f"The same, all of region {region} from then on": sum(
                 (
-                    _waits(s.record, "answer", whole)
+                    waits(s.record, "answer", whole)
                     for n, s in run.senders.items()
                     if n % load.regions == region
                 ),
@@ -92,9 +92,9 @@ def _phases(run: Run) -> str:
             )
             for region in range(load.regions if load.regions > 1 else 0)
         },
-        "The last batches are answered": _waits(record, "answer", Window(load.end, float("inf"))),
+        "The last batches are answered": waits(record, "answer", Window(load.end, float("inf"))),
         **{
-            f"The halt at {halt.asked_s - load.start:.0f} s reaches a node's machine": _waits(
+            f"The halt at {halt.asked_s - load.start:.0f} s reaches a node's machine": waits(
                 record, "halt_arrival", Window(halt.asked_s, halt.asked_s + 1)
             )
             for halt in seen.halts
@@ -105,11 +105,11 @@ def _phases(run: Run) -> str:
         "The call of `results` alone": Counter(each.call_s for each in seen.results),
     }
     lines = [
-        [name, f"{times.total():,}", *(f"{each:.2f}" for each in _quantiles(times))]
+        [name, f"{times.total():,}", *(f"{each:.2f}" for each in quantiles(times))]
         for name, times in phases.items()
         if times
     ]
-    return _table(["Phase, in seconds", "How many", "Half", "90%", "99%", "The last"], lines)
+    return table(["Phase, in seconds", "How many", "Half", "90%", "99%", "The last"], lines)
 
 
 def _machines(run: Run, windows: Mapping[str, Window]) -> str:
@@ -137,7 +137,7 @@ def _machines(run: Run, windows: Mapping[str, Window]) -> str:
         "Kept by the host",
     ]
     heads += ["Idle, for the disk", "Idle", "Queued for a core", "Disk in use", "MB/s in", "MB/s out"]
-    return _table(["% of a server machine's time", *heads], lines)
+    return table(["% of a server machine's time", *heads], lines)
 
 
 def _shares(used: Mapping[str, float]) -> list[float]:
@@ -170,7 +170,7 @@ def _owners(run: Run, windows: Mapping[str, Window]) -> str:
                 ["The busiest", *(f"{each:.1f}" for each in max(rows, key=lambda row: sum(row[:3])))]
             )
     heads = ["Taking steps", "Waiting for peers' disks", "Waiting for etcd", "Waiting for the tick"]
-    return _table(["% of an owner's time", *heads, "Commits a second", "% tried again"], lines)
+    return table(["% of an owner's time", *heads, "Commits a second", "% tried again"], lines)
 
 
 def _servers(run: Run) -> str:
@@ -205,7 +205,7 @@ def _servers(run: Run) -> str:
         "Million a second",
         "Cores",
     ]
-    return _table(["Server", *heads, "A commit's steps, ms", "Its disks", "Its etcd"], lines)
+    return table(["Server", *heads, "A commit's steps, ms", "Its disks", "Its etcd"], lines)
 
 
 def _sealed_after_s(run: Run) -> dict[str, float]:
@@ -243,7 +243,7 @@ def _commits(grown: Mapping[str, float]) -> float:
     return grown["commit_phase_seconds_count segments"]
 
 
-def _waits(record: Record, kind: str, window: Window) -> Counter[float]:
+def waits(record: Record, kind: str, window: Window) -> Counter[float]:
     times: Counter[float] = Counter()
     for second, lengths in record.waits.get(kind, {}).items():
         if window.from_s <= second < window.to_s:
@@ -251,12 +251,12 @@ def _waits(record: Record, kind: str, window: Window) -> Counter[float]:
     return times
 
 
-def _quantiles(times: Counter[float]) -> list[float]:
+def quantiles(times: Counter[float]) -> list[float]:
     ordered = sorted(times)
     reached = list(zip(ordered, accumulate(times[each] for each in ordered), strict=True))
     return [next(each for each, count in reached if count >= share * times.total()) for share in _SHARES]
 
 
-def _table(heads: Sequence[str], lines: Iterable[Sequence[str]]) -> str:
+def table(heads: Sequence[str], lines: Iterable[Sequence[str]]) -> str:
     rows = [f"| {' | '.join(cells)} |" for cells in (heads, *lines)]
     return "\n".join([rows[0], "|---" * len(heads) + "|", *rows[1:]])

@@ -9,13 +9,13 @@ import pytest
 from switchback.clock import SECOND_US
 from switchback.errors import InputError
 from switchback.server.placement.assigner import (
-    SLOW_FOR_US,
     STEADY_AFTER_US,
     STREAMS_AT_ONCE,
     Assigner,
     is_sealing,
 )
 from switchback.server.placement.assignment import Assignment
+from switchback.server.placement.backlogs import SLOW_FOR_US
 from switchback.server.placement.heartbeat import Heartbeat, Member, ShardLoad
 from switchback.server.placement.load import FULL_US, SHARD_US, STREAM_US, LoadMeter
 from switchback.server.placement.workers import CORES_VARIABLE, slots_for
@@ -198,3 +198,77 @@ def test_every_block_has_a_time_for_moves_and_a_long_one_has_none_near_its_end(b
     experiment = SimpleNamespace(start_us=0, block_us=block_s * SECOND_US)
     records = [SimpleNamespace(experiment=experiment, end_us=4 * experiment.block_us)]
     assert [s for s in range(block_s) if not is_sealing(records, (block_s + s) * SECOND_US)] == list(free_s)
+
+
+def shares_of(servers):
+    """By live server, its work against the mean."""
+    work_us = Counter()
+    for owner, its in servers.work_us().items():
+        work_us[owner.split("/")[0]] += its
+    return {name: its * len(work_us) / work_us.total() for name, its in work_us.items()}
+
+
+def nine_servers():
+    servers = Servers(9, 2, uneven(200, 200_000))
+    servers.run(60)
+    return servers
+
+
+@pytest.mark.parametrize("tail_s", [5, 15, 35])
+@pytest.mark.parametrize("last", [{"s4", "s5"}, {"s1", "s4", "s5", "s8"}], ids=["two", "four"])
+def test_the_last_to_catch_up_still_take_their_part_of_a_lost_zone(last, tail_s):
+    servers = nine_servers()
+    servers.lagging = set(servers.names)
+    assert not any(servers.run(40))
+    servers.lagging = last
+    assert not any(servers.run(tail_s)[:19])
+    servers.lagging = set()
+    servers.run(30)
+    before, servers.down = servers.assignment.owners, {"s1", "s2", "s3"}
+    (moves,) = servers.run(1)
+    assert moves.keys() == {shard for shard, owner in before.items() if owner.split("/")[0] in servers.down}
+    assert max(shares_of(servers).values()) < (1.05 if tail_s < 20 else 1.25)
+
+
+@pytest.mark.parametrize("count", [6, 9])
+def test_while_most_catch_up_a_shard_goes_only_from_one_that_lags_to_one_that_does_not(count):
+    servers, rng = nine_servers(), random.Random(2)
+    servers.lagging, settled = set(servers.names[:count]), servers.streams
+    for _ in range(10):
+        pace, before = {each: rng.uniform(0.3, 1.3) for each in sorted(servers.work_us())}, servers.assignment
+        servers.streams = {shard: int(n * pace[before.owners[shard]]) for shard, n in settled.items()}
+        for shard, to in (move for moves in servers.run(5) for move in moves.items()):
+            assert before.owners[shard][:2] in servers.lagging and to[:2] not in servers.lagging
+
+
+def test_a_zone_that_returns_helps_the_others_while_they_are_behind():
+    servers = nine_servers()
+    servers.down, servers.lagging = {"s1", "s2", "s3"}, set(servers.names[3:])
+    servers.run(30)
+    servers.down = set()
+    servers.run(50)
+    assert max(shares_of(servers).values()) < 1.15
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_servers_of_uneven_speed_come_to_keep_up_if_together_they_can(seed):
+    """Whichever were taken for slow before. A server lags while it has more than its speed allows."""
+    servers, rng = nine_servers(), random.Random(seed)
+    servers.lagging = set(rng.sample(servers.names, 4))
+    servers.run(15)
+    servers.down = {"s1", "s2", "s3"}
+    speeds = {name: rng.uniform(0.7, 1.3) for name in servers.names[3:]}
+    most = {name: 1.25 * speed * len(speeds) / sum(speeds.values()) for name, speed in speeds.items()}
+    for _ in range(120):
+        servers.run(1)
+        servers.lagging = {name for name, share in shares_of(servers).items() if share > most[name]}
+    assert not servers.lagging and not any(servers.run(60))
+
+
+def test_a_shard_that_makes_any_server_lag_comes_to_rest():
+    servers, moved = Servers(6, 2, {f"cache-{n}": 800 for n in range(200)}), []
+    servers.run(60)
+    for _ in range(500):
+        servers.lagging = {servers.assignment.owners["cache-7"].split("/")[0]}
+        moved += servers.run(1)
+    assert not any(moved[-200:])

@@ -12,20 +12,18 @@ No move takes a shard out of its home region, since its log is only there. It wa
 A home that had none waits a moment for all its servers, as an install does after a restart.
 
 Work is counted in experiments, streams and measurements, and never in time taken, so a slow moment moves
-nothing. But it counts double on a server that has long been behind while most of its region keep up, as one
-is whose host keeps much of its time. If it still has much to do and stays behind, it counts fourfold. These
-steps last, so no load can make the shards go round.
+nothing. But it counts for more on a server that `backlogs` finds slow. What an owner takes while it lags may
+be less than its nodes send, so its shards never seem lighter for it, and it is sent no more.
 
 The last two kinds of move wait until the servers have been the same for a while, and keep away from the ends
-of blocks, unless an owner is far over its share. They move a few thousand nodes at a time.
+of blocks, unless an owner is far over its share. They move a few thousand nodes at a time. While the servers
+catch up together, they take a shard only from an owner that lags.
 """
 
-import logging
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from itertools import chain
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -34,11 +32,12 @@ from switchback.ledger.seal import LATEST_FORMAT
 from switchback.ledger.shards import cluster_of
 from switchback.schedule.versions import ExperimentRecord
 from switchback.server.placement.assignment import MAX_SHARDS, Assignment
+from switchback.server.placement.backlogs import Backlogs
 from switchback.server.placement.formats import left_behind
 from switchback.server.placement.health import HEARTBEAT_US
 from switchback.server.placement.heartbeat import Heartbeat, Member, ShardLoad
 from switchback.server.placement.homes import Homes
-from switchback.server.placement.load import EXPERIMENT_US, FULL_US, HANDSHAKE_US, SHARD_US
+from switchback.server.placement.load import EXPERIMENT_US, FULL_US, HANDSHAKE_US, PACKED_US, SHARD_US
 from switchback.timing import seal_delay_us
 
 STARTUP_WAIT_US = 3 * SECOND_US
@@ -47,20 +46,12 @@ LIVE_STARTUP_WAIT_US = 10 * SECOND_US
 """The same, for those whose heartbeats show that they are starting."""
 STEADY_AFTER_US = 20 * SECOND_US
 """A server that comes and goes would cost its shards a failover each time, so it must first stay."""
-PACKED_US = FULL_US // 3
-"""An owner's share is never less. Each owner with any shard pays for a commit a second, so few should."""
 TOLERATED_US = FULL_US // 6
 """Over an owner's share."""
-SLOW_FOR_US = 600 * SECOND_US
-"""Since a server last lagged. It keeps up once it has less to do, which does not show that it is well."""
-_SLOWER_AFTER_US = 20 * SECOND_US
-_MOST_TIMES = 4
 STREAMS_AT_ONCE = 1000
 """To one process, in one round, beyond the first shard."""
 _MOST_IDLE = MAX_SHARDS * 3 // 4
 _UNKNOWN = ShardLoad(0, SHARD_US, 0)
-
-log = logging.getLogger(__name__)
 
 
 def is_sealing(records: Iterable[ExperimentRecord], fleet_us: int) -> bool:
@@ -85,19 +76,12 @@ def experiments_on(records: Iterable[ExperimentRecord], fleet_us: int) -> Counte
     return Counter(chain.from_iterable(record.experiment.weights for record in live))
 
 
-class _Slow(NamedTuple):
-    times: int
-    """How many times its work counts."""
-    since_us: int
-    until_us: int
-
-
 class Assigner:
     def __init__(self, name: str, *, starting: bool) -> None:
         """`starting` if this server has not been able to take shards since it started."""
         self._name = name
         self._loads: dict[str, ShardLoad] = {}
-        self._slow: dict[str, _Slow] = {}
+        self._backlogs = Backlogs()
         self._steady_us = 0
         self._filling: set[str] | None = None
         """The servers that have come, and may lack shards of theirs. A new assigner takes that to be all."""
@@ -165,7 +149,9 @@ class Assigner:
         shards -= waiting.keys()
         loads = self._with_experiments(experiments or {})
         lagging = able & {each.name for each in live if any(load.lags for load in each.loads.values())}
-        plan = _Plan(new, loads, self._slow_servers(new, loads, lagging, now_us))
+        work_us = _work_by_server(new, loads, able)
+        self._backlogs.follow(new, work_us, lagging, now_us, is_steady=now_us >= self._steady_us)
+        plan = _Plan(new, loads, self._backlogs, {load.process for load in listed.values() if load.lags})
         for shard in shards:
             # On disks a taker needs another server to store with, and the owner that cannot store is none.
             owner = new.assigned_owner(shard)
@@ -176,8 +162,8 @@ class Assigner:
         in_place = all(_is_claimed(listed.get(shard), owner) for shard, owner in plan.owners.items())
         calm = now_us >= self._steady_us and not sealing
         if in_place and calm and self._filling:
-            plan.send_back(self._filling, lagging)
-            self._filling &= able if plan.has_moves else lagging
+            plan.send_back(self._filling - lagging)
+            self._filling &= able if plan.has_moves else lagging | self._backlogs.catching_up
         self._relieving |= plan.excess_us() > TOLERATED_US
         if in_place and self._relieving and not plan.has_moves and (calm or plan.excess_us() > FULL_US // 2):
             plan.relieve()
@@ -217,32 +203,8 @@ class Assigner:
         for shard in shards:
             known = before.get(shard) or before.get(cluster_of(shard), _UNKNOWN)
             load = listed.get(shard, known)
-            self._loads[shard] = known if load.unsettled and known.work_us > load.work_us else load
-
-    def _slow_servers(
-        self, new: Assignment, loads: Mapping[str, ShardLoad], lagging: set[str], now_us: int
-    ) -> dict[str, int]:
-        """With how many times their work counts. They are fewer than half of their home, or else of all.
-
-        Just after a change of servers, a backlog says nothing of its owner.
-        """
-        able = _able_servers(new)
-        slow = {name: each for name, each in self._slow.items() if now_us < each.until_us and name in able}
-        suspects = lagging | slow.keys()
-        for name in sorted(lagging) if now_us >= self._steady_us else ():
-            region = new.region_of(new.servers[name])
-            is_home = region in new.homes_in_force
-            peers = {each for each in able if not is_home or new.region_of(new.servers[each]) == region}
-            if 2 * len(suspects & peers) < len(peers):
-                times, since_us, _ = slow.get(name, _Slow(1, now_us - _SLOWER_AFTER_US, 0))
-                its = (loads[s].work_us for s in loads if new.owners.get(s, "").partition("/")[0] == name)
-                may_grow = times == 1 or (times < _MOST_TIMES and sum(its) > PACKED_US)
-                if may_grow and now_us - since_us >= _SLOWER_AFTER_US:
-                    times, since_us = 2 * times, now_us
-                    log.warning("server %s has long been behind, so its work counts %d times", name, times)
-                slow[name] = _Slow(times, since_us, now_us + SLOW_FOR_US)
-        self._slow = slow
-        return {name: each.times for name, each in slow.items()}
+            is_short = (load.unsettled or load.lags) and known.work_us > load.work_us
+            self._loads[shard] = known if is_short else load
 
     def _with_experiments(self, experiments: Mapping[str, int]) -> dict[str, ShardLoad]:
         return {
@@ -253,19 +215,23 @@ class Assigner:
 
 class _Plan:
     def __init__(
-        self, assignment: Assignment, loads: Mapping[str, ShardLoad], slow: Mapping[str, int]
+        self, assignment: Assignment, loads: Mapping[str, ShardLoad], backlogs: Backlogs, lagging: set[str]
     ) -> None:
+        """`lagging` are owners."""
         self.owners: dict[str, Member] = {}
         self._assignment = assignment
         self._loads = loads
         self._able = [member for member in assignment.members.values() if member.able and member.worker_of]
         self._work_us: Counter[str] = Counter()
         self._arriving: Counter[str] = Counter()
-        self._slow = slow
+        self._keeping_up = [member for member in self._able if member.name not in lagging]
+        self._resting = {each.name for each in self._keeping_up if each.server in backlogs.catching_up}
+        """The owners that give nothing away."""
+        self._slow = backlogs.times
         speeds, work_us = defaultdict[str, float](float), Counter[str]()  # By home, and under "" of all.
         for member in self._able:
             for place in {"", assignment.region_of(member)}:
-                speeds[place] += 1 / self._times(member.server)
+                speeds[place] += 1 / self._slow.get(member.server, 1)
         for shard, load in loads.items():
             for place in {"", assignment.home_of(shard)}:
                 work_us[place] += load.work_us
@@ -282,17 +248,16 @@ class _Plan:
         return bool(self._arriving)
 
     def give(self, shard: str, taker: Member) -> None:
-        load = self._loads[shard]
         if giver := self.owners.get(shard):
-            self._work_us[giver.name] -= load.work_us * self._times(giver.server)
-            self._arriving[taker.name] += load.streams
+            self._work_us[giver.name] -= self._work_on(giver.server, shard)
+            self._arriving[taker.name] += self._loads[shard].streams
         self.owners[shard] = taker
-        self._work_us[taker.name] += load.work_us * self._times(taker.server)
+        self._work_us[taker.name] += self._work_on(taker.server, shard)
 
     def taker(self, shard: str) -> Member:
         default = self._assignment.default_owner(shard)
         assert default is not None
-        return self._with_room(shard, default.server) or self._idlest(shard)
+        return self._with_room(shard, default.server, self._able) or self._idlest(shard, self._able)
 
     def excess_us(self) -> int:
         """How far the busiest owner is over its share."""
@@ -302,37 +267,38 @@ class _Plan:
         """An owner keeps its largest shard."""
         for giver in sorted(self._able, key=lambda member: -self._work_us[member.name]):
             shards = [shard for shard, owner in self.owners.items() if owner.name == giver.name]
+            takers = [*self._keeping_up, giver]
             for shard in sorted(shards, key=lambda shard: (-self._loads[shard].work_us, shard))[1:]:
                 if self._work_us[giver.name] <= self._share_us[giver.name]:
                     break
-                taker = self._with_room(shard, giver.server) or self._idlest(shard)
+                taker = self._with_room(shard, giver.server, takers) or self._idlest(shard, takers)
                 gap_us = self._work_us[giver.name] - self._work_us[taker.name]
-                if gap_us >= self._loads[shard].work_us * self._times(taker.server) * 3 // 2:
+                if gap_us >= self._work_on(taker.server, shard) * 3 // 2:
                     self._move(shard, taker)
 
-    def send_back(self, servers: set[str], lagging: set[str]) -> None:
+    def send_back(self, servers: set[str]) -> None:
         for shard, owner in sorted(self.owners.items()):
             server = (self._assignment.default_owner(shard) or owner).server
-            is_due = server != owner.server and server in servers and server not in lagging
-            if is_due and (taker := self._with_room(shard, server)):
+            is_due = server != owner.server and server in servers
+            if is_due and (taker := self._with_room(shard, server, self._keeping_up)):
                 self._move(shard, taker)
 
-    def _times(self, server: str) -> int:
-        return self._slow.get(server, 1)
+    def _work_on(self, server: str, shard: str) -> int:
+        return int(self._loads[shard].work_us * self._slow.get(server, 1))
 
     def _move(self, shard: str, taker: Member) -> None:
-        if self._arriving[taker.name] < STREAMS_AT_ONCE:
+        if self._arriving[taker.name] < STREAMS_AT_ONCE and self.owners[shard].name not in self._resting:
             self.give(shard, taker)
 
-    def _with_room(self, shard: str, server: str) -> Member | None:
+    def _with_room(self, shard: str, server: str, among: Iterable[Member]) -> Member | None:
         """The server's first owner that has room for the shard, or that has nothing."""
-        work_us = self._loads[shard].work_us * self._times(server)
-        its = (each for each in self._able if each.server == server)
+        work_us = self._work_on(server, shard)
+        its = (each for each in among if each.server == server)
         roomy = (m for m in its if self._work_us[m.name] <= max(0, self._share_us[m.name] - work_us))
         return next(roomy, None)
 
-    def _idlest(self, shard: str) -> Member:
-        allowed = (member for member in self._able if self._assignment.may_own(member, shard))
+    def _idlest(self, shard: str, among: Iterable[Member]) -> Member:
+        allowed = (member for member in among if self._assignment.may_own(member, shard))
         return min(allowed, key=lambda member: self._work_us[member.name])
 
 
@@ -368,6 +334,14 @@ def _kept_out(live: Collection[Heartbeat]) -> tuple[int, ...] | None:
 
 def _able_servers(assignment: Assignment) -> set[str]:
     return {member.worker_of for member in assignment.members.values() if member.worker_of and member.able}
+
+
+def _work_by_server(assignment: Assignment, loads: Mapping[str, ShardLoad], able: set[str]) -> dict[str, int]:
+    work_us = dict.fromkeys(able, 0)
+    for shard, load in loads.items():
+        if (server := assignment.owners.get(shard, "").partition("/")[0]) in able:
+            work_us[server] += load.work_us
+    return work_us
 
 
 def _listed(heartbeats: Iterable[Heartbeat]) -> dict[str, ShardLoad]:

@@ -13,6 +13,8 @@ from switchback.timing import BATCH_INTERVAL_US, GATHER_US
 
 FULL_US = 500_000
 """What a process should carry at most. The rest of its core is for backlogs and a dead server's shards."""
+PACKED_US = FULL_US // 3
+"""An owner's share is never less. Each owner with any shard pays for a commit a second, so few should."""
 SHARD_US = FULL_US // 400
 STREAM_US = FULL_US // 12_500
 EXPERIMENT_US = FULL_US // 4000
