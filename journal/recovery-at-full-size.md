@@ -8,3 +8,5 @@ refuses calls at once, while a lost zone is silent. Version 0.8.0 kept every tot
 1. Does the new commit path change that?
 2. How long do noticing, electing, replaying, reconnecting, draining and sealing each take, beside their limits?
 3. Which processes use the CPU meanwhile, and which shards move that need not?
+
+The first run blamed placement for most of the zone's cost. So a second asks whether the six keep up once that is mended, by itself.
