@@ -32,6 +32,7 @@ from switchback.schedule.files import parse_experiment
 from switchback.wire.stamp import Status
 
 HOT_EVERY, HOT_TIMES = 500, 30
+PAUSE_S = 30
 STALL_PROBE_S = 0.05
 PASSING_PATIENCE_S = 10.0
 """A passing stream that no server has heard of by then gives up."""
@@ -63,6 +64,8 @@ class Load(msgspec.Struct, frozen=True, kw_only=True):
     """Each cluster's nodes are in one. The senders' machines are dealt to them in turn."""
     halts: tuple[int, ...] = ()
     """When, in the load, experiments are halted. Each halt adds an experiment of its own."""
+    pause_at: int = 0
+    """When, in the load, all experiments are paused for `PAUSE_S`. It is timed as a halt is."""
     surge_at: float = 0.0
     surge_for: float = 0.0
     surge_times: float = 1.0
@@ -94,6 +97,12 @@ class Load(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def halted_names(self) -> list[str]:
         return [f"halted-{number}" for number in range(len(self.halts))]
+
+    @property
+    def stops(self) -> list[tuple[int, str]]:
+        """When each halt or pause is due, and an experiment that shows it."""
+        pauses = [(self.pause_at, "eviction")] if self.pause_at else []
+        return sorted([*zip(self.halts, self.halted_names, strict=True), *pauses])
 
     @property
     def experiment_names(self) -> list[str]:
@@ -239,7 +248,7 @@ class Process:
             self._shared.record.waited("own_timer", due_s)
 
     async def _await_halts(self) -> None:
-        for name, after_s in zip(self._load.halted_names, self._load.halts, strict=True):
+        for after_s, name in self._load.stops:
             await _sleep_until(self._load.start + after_s - 0.2)
             for node in self._recording:
                 node.await_halt(name, self._load.start + after_s)

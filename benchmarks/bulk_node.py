@@ -305,7 +305,7 @@ class Node(GrantHolder):
         super().on_grant(grant)
         self._review()
         for each in grant.experiments if self._awaited_halts else ():
-            if each.halted and each.name in self._awaited_halts:
+            if (each.halted or each.pauses) and each.name in self._awaited_halts:
                 asked_s, connection = self._awaited_halts.pop(each.name)
                 kind = "halt" if connection == self._connections else "halt_after_connecting"
                 self._shared.record.waited(kind, asked_s)

@@ -66,7 +66,7 @@ def conduct(options: argparse.Namespace) -> None:
     seen = Conducted(load, begun_s)
     reader = Reader(Client(), begun_s, load.block, load.clusters)
     reader.until_s = load.end - load.block
-    threads = [threading.Thread(target=_halt, args=(seen, number)) for number in range(len(load.halts))]
+    threads = [threading.Thread(target=_halt, args=(seen, number)) for number in range(len(load.stops))]
     threads.append(threading.Thread(target=_ask_for_results, args=(seen, reader)))
     for thread in reader, *threads:
         thread.start()

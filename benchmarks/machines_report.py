@@ -86,7 +86,7 @@ def of_region(sent: bulk.Sent, load: bulk.Load) -> dict[str, Any]:
         "joining_s": record.lengths_s("joining", load.start),
         **{
             f"{kind} at {at_s}": record.lengths_s(kind, load.start + at_s, load.start + at_s + 1)
-            for at_s in load.halts
+            for at_s, _ in load.stops
             for kind in ("halt", "halt_arrival", "halt_after_connecting")
         },
     }

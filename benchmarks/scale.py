@@ -27,7 +27,9 @@ import msgspec
 
 from benchmarks import behind_the_api, bulk, bulk_totals
 from benchmarks.main_job import COMMAND, Meter, Reader, folder_bytes, spread
+from switchback.api.pauses import PauseRequest
 from switchback.cli.client import Client
+from switchback.clock import SECOND_US
 from switchback.config import CONFIG_VARIABLE
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import MAX_SERVERS
@@ -115,10 +117,14 @@ def create(options: argparse.Namespace, install: Install) -> tuple[bulk.Load, in
 
 
 def halt(load: bulk.Load, number: int) -> float:
-    """Halt one of the load's experiments when that is due. Return that time."""
-    client, due_s = Client(patience_s=load.drain), load.start + load.halts[number]
+    """Make one of the load's stops when that is due. Return that time."""
+    after_s, name = load.stops[number]
+    client, due_s = Client(patience_s=load.drain), load.start + after_s
     time.sleep(due_s - time.time())
-    client.call("POST", f"/v1/experiments/{load.halted_names[number]}/halt", urgent=True)
+    if name in load.halted_names:
+        client.call("POST", f"/v1/experiments/{name}/halt", urgent=True)
+    else:
+        client.call("POST", "/v1/pause", PauseRequest(for_us=bulk.PAUSE_S * SECOND_US), urgent=True)
     return due_s
 
 
@@ -148,7 +154,7 @@ def run(options: argparse.Namespace, install: Install) -> dict[str, Any]:
     marks: dict[int, Counter[str]] = {}
     with ThreadPoolExecutor() as pool:
         sending = pool.submit(bulk.send, install.config, load, options.processes)
-        halting = [pool.submit(halt, load, number) for number in range(len(load.halts))]
+        halting = [pool.submit(halt, load, number) for number in range(len(load.stops))]
         killed = None
         growing, later = [], list(zip(stages_s[1:], options.grow, strict=False))
         while not sending.done():

@@ -273,6 +273,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Quiet times](quiet-times.md)
 - [How close the live tests come to their limits](thin-margins.md)
 - [A busy server is not dead](busy-is-not-dead.md)
+- [Recovery at full size](recovery-at-full-size.md)
 - [A last reading of changed tests](tests-read-last.md)
 - [What a real fleet costs the servers, and why the work stopped](cost-in-a-real-fleet.md)
 

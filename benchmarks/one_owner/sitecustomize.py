@@ -18,5 +18,5 @@ if sys.orig_argv[1:3] == ["-m", "switchback.server"]:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     from switchback.server.placement import assigner, assignment, load
 
-    assigner.PACKED_US = load.FULL_US
+    assigner.PACKED_US = load.FULL_US  # type: ignore[attr-defined]
     assignment._highest = _first  # type: ignore[assignment]

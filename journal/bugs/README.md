@@ -218,6 +218,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [In a large fleet, one cut link between servers got healthy nodes named](large-fleet-named-for-a-cut-link.md)
 - [One large page, or one small OTLP request, stopped the agent's loop](large-page-kills-agent.md)
 - [A repeated `apply` undid a later edit](late-apply-undoes-an-edit.md)
+- [The last servers to catch up were taken for slow](last-to-catch-up-taken-for-slow.md)
 - [A very late halt made `audit` fail a sound seal](late-halt-breaks-audit.md)
 - [After a reboot, late Hellos set fleet time back](late-hello-sets-time-back.md)
 - [Requests and nodes that were lost only late in a hold were missed](late-losses-in-a-hold.md)

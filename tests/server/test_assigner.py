@@ -272,3 +272,12 @@ def test_a_shard_that_makes_any_server_lag_comes_to_rest():
         servers.lagging = {servers.assignment.owners["cache-7"].split("/")[0]}
         moved += servers.run(1)
     assert not any(moved[-200:])
+
+
+def test_the_install_is_behind_while_any_owner_lags_and_for_a_while_after():
+    servers, said = Servers(3, 1, uneven(40, 3000)), []
+    for lagging in set(), {"s2"}, set(), set():
+        servers.lagging = lagging
+        servers.run(15)
+        said.append(servers.assignment.behind)
+    assert said == [False, True, True, False]

@@ -7,7 +7,7 @@ import pytest
 
 from switchback.errors import UnavailableError
 from switchback.segments.layout import Layout, affinity
-from switchback.segments.replicated import inventory, writer
+from switchback.segments.replicated import inventory, repair, writer
 from switchback.segments.store import Peer
 from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.heartbeat import Member
@@ -159,3 +159,37 @@ async def test_copies_for_a_zone_that_is_down_leave_room_for_new_writes():
     await asyncio.sleep(inventory.ABSENCE_S + 60)
     copies = {len(install.holders(ref)) for ref, _ in install.acknowledged}
     assert copies == {3, 4} and min([(await install.disks[n].space()).free_bytes for n in "abcd"]) > 9 << 20
+
+
+async def seconds_to_copy(lost, copies, is_behind):
+    """From when those servers have been away for long, until every pack has so many copies on the others."""
+    install, now_s = Install(NINE, zones=ZONES), asyncio.get_running_loop().time
+    for name in NINE:
+        install[name].repair.is_ingest_behind = lambda: is_behind
+    for name in "abc" * 10:
+        await install.put(name)
+    await asyncio.sleep(10)
+    for name in lost:
+        install.isolate(name)
+    await asyncio.sleep(inventory.ABSENCE_S)
+    began_s = now_s()
+    while min(len(set(install.holders(ref)) - set(lost)) for ref, _ in install.acknowledged) < copies:
+        assert now_s() - began_s < 3000
+        await asyncio.sleep(1)
+    return now_s() - began_s
+
+
+@simulated
+async def test_third_copies_for_a_lost_zone_yield_to_ingest_and_are_still_made(monkeypatch):
+    monkeypatch.setattr(repair, "REFILL_BYTES_PER_S", 2000)
+    assert await seconds_to_copy("ghi", 3, is_behind=True) > 4 * await seconds_to_copy(
+        "ghi", 3, is_behind=False
+    )
+
+
+@simulated
+async def test_a_pack_with_one_copy_left_does_not_yield(monkeypatch):
+    monkeypatch.setattr(repair, "REFILL_BYTES_PER_S", 2000)
+    assert await seconds_to_copy("dghi", 2, is_behind=True) < 2 * await seconds_to_copy(
+        "dghi", 2, is_behind=False
+    )

@@ -169,7 +169,7 @@ class Server:
             slots,
             self._start_worker,
         )
-        self.core.tell_of_inventories(self.store)
+        self.core.attach_disks(self.store)
         machine.disk.on_sync = self._synced
         self._tasks = [self.process.spawn(self.core.run()), self.process.spawn(self.store.run())]
         if install.zones:

@@ -155,7 +155,7 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
             tasks.create_task(halt_disk.keep_saved())
             opening = tasks.create_task(_end_wait_once_open(core, settings))
             if isinstance(segments, DiskSegments):
-                core.tell_of_inventories(segments)
+                core.attach_disks(segments)
                 tasks.create_task(segments.run())
                 check = LossCheck(
                     meta, segments, membership.peers, lambda: core.catalog.restoration.is_restored

@@ -301,8 +301,9 @@ class ServerCore(Core):
     def denials(self) -> list[Denial]:
         return [denial for report in self.workers.reports().values() for denial in report.denials]
 
-    def tell_of_inventories(self, segments: DiskSegments) -> None:
-        """The calls for the time then carry word of whether any server's packs have changed."""
+    def attach_disks(self, segments: DiskSegments) -> None:
+        """Calls for the time then tell whether a server's packs have changed, and repair yields to ingest."""
+        segments.repair.is_ingest_behind = lambda: self.membership.assignment.behind
         self.time.inventory = segments.local.inventory_number
         segments.survey.told = self.time.calls.inventories
 

@@ -85,7 +85,7 @@ class DiskSegments:
         self.survey = Survey(
             name, lambda: [name, *self._others()], self._live, self._layout, self.local.offers
         )
-        self._repair = Repair(self.local, self.survey, self._live)
+        self.repair = Repair(self.local, self.survey, self._live)
         self._checked: tuple[int | None, int] = None, 0
         """The changes after which the logs were last checked, and the bytes that were lost then."""
         self._last_source = ""
@@ -110,7 +110,7 @@ class DiskSegments:
 
     async def run(self) -> None:
         """Repair and scrub until cancelled."""
-        await self._repair.run()
+        await self.repair.run()
 
     async def expire(self, expiry: Expiry) -> None:
         """Delete this server's copies of those packs, and neither repair nor report anyone's."""

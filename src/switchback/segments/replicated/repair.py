@@ -3,6 +3,9 @@
 Five loops share only what `LocalPacks` and the `Survey` know, so a long one delays no other:
 the survey finds what is missing, the refill fetches it, the scrub finds damage that nobody reads, the
 upkeep watches the disk and saves the index, and the last lists the folder for whoever waits on that.
+
+While the install is behind with ingest, the routine scrub and the copying of packs that are safe already go
+slowly. They never stop, and a pack that one more loss could take is not held back.
 """
 
 import asyncio
@@ -17,9 +20,10 @@ from switchback import spans
 from switchback.errors import UnavailableError
 from switchback.periods import next_period
 from switchback.segments import pack as packs
+from switchback.segments.layout import COPIES
 from switchback.segments.replicated.inventory import Survey
 from switchback.segments.replicated.local import LocalPacks
-from switchback.segments.replicated.transport import Replica
+from switchback.segments.replicated.transport import Offer, Replica
 from switchback.segments.replicated.turns import in_turns
 from switchback.segments.replicated.writer import SLOWEST_BYTES_PER_S
 from switchback.spans import Spans
@@ -36,6 +40,7 @@ SCRUB_MEAN_BYTES_PER_S = 1 << 20
 """The rest after a scrub is what it would have taken at this rate, within the two bounds below."""
 MIN_SCRUB_REST_S = 60.0
 MAX_SCRUB_REST_S = 7 * 86400.0
+SLOWER_WHILE_BEHIND = 8
 REREAD_S = 30.0
 RELIST_S_PER_PACK = 0.005
 MAX_REWRITE_PAUSE_S = 300.0
@@ -49,6 +54,7 @@ log = logging.getLogger(__name__)
 
 class Repair:
     def __init__(self, local: LocalPacks, survey: Survey, live: Callable[[], Mapping[str, Replica]]) -> None:
+        self.is_ingest_behind: Callable[[], bool] = bool
         self._local = local
         self._survey = survey
         self._live = live
@@ -109,7 +115,7 @@ class Repair:
                 try:
                     fetched = self._fetch(source, pack, missing)
                     with self._rewriting(pack):
-                        await _paced(fetched, REFILL_BYTES_PER_S)
+                        await _paced(fetched, REFILL_BYTES_PER_S, self._slowing(_can_wait(wanted[pack])))
                 except (TimeoutError, UnavailableError) as error:
                     log.debug("cannot refill %s from %s: %r", pack, name, error)
                     if isinstance(error, TimeoutError):
@@ -127,6 +133,9 @@ class Repair:
                 log.warning("%s replaces its file %s, which it cannot write", local.name, pack)
                 with contextlib.suppress(UnavailableError):
                     await local.discard(pack)
+
+    def _slowing(self, can_wait: bool) -> Callable[[], int]:
+        return lambda: SLOWER_WHILE_BEHIND if can_wait and self.is_ingest_behind() else 1
 
     def _rests(self, pack: str) -> bool:
         return pack in self._unwritable and _now_s() < self._unwritable[pack][0]
@@ -165,7 +174,7 @@ class Repair:
         resumed = bool(local.scrubbed)
         while some := heapq.nsmallest(PLAN_PACKS, filter(local.scrubbed.__lt__, local.copies)):
             for pack in some:
-                await self._check(pack)
+                await self._check(pack, can_wait=True)
                 local.scrubbed = pack
                 await self._check_urgent()
             if len(some) < PLAN_PACKS:
@@ -192,7 +201,7 @@ class Repair:
             if await self._check(pack):
                 self._scrub_due_s = -math.inf  # Damage seldom comes alone.
 
-    async def _check(self, pack: str) -> bool:
+    async def _check(self, pack: str, can_wait: bool = False) -> bool:
         """Return whether there was new damage. Old damage is read again too."""
         before = self._local.copy(pack)
         found = False
@@ -203,7 +212,7 @@ class Repair:
                 found |= bool(spans.minus(self._local.copy(pack).damaged, before.damaged))
                 yield size
 
-        await _paced(steps(), SCRUB_BYTES_PER_S)
+        await _paced(steps(), SCRUB_BYTES_PER_S, self._slowing(can_wait))
         return found
 
     async def _relist_if_asked(self) -> None:
@@ -221,17 +230,22 @@ class Repair:
         await (local.measure() if local.writable else local.probe("raw"))
 
 
+def _can_wait(offer: Offer) -> bool:
+    """It has what an acknowledgement needs, or as many copies as it ever will."""
+    return offer.is_stopgap or offer.copies >= COPIES
+
+
 async def _read(source: Replica, pack: str, offset: int, size: int) -> bytes:
     async with asyncio.timeout(FETCH_TIMEOUT_S + size / SLOWEST_BYTES_PER_S):
         return await source.read(pack, offset, size)
 
 
-async def _paced(steps: AsyncIterator[int], bytes_per_s: int) -> None:
+async def _paced(steps: AsyncIterator[int], bytes_per_s: int, slowing: Callable[[], int] = lambda: 1) -> None:
     """Keep under the rate, and rest for as long as each step took: a busy disk or link is left half free."""
     began_s = _now_s()
     async for size in steps:
         took_s = _now_s() - began_s
-        await asyncio.sleep(max(min(took_s, ROUND_S), size / bytes_per_s - took_s))
+        await asyncio.sleep(max(min(took_s, ROUND_S), size * slowing() / bytes_per_s - took_s))
         began_s = _now_s()
 
 

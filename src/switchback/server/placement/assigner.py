@@ -173,7 +173,7 @@ class Assigner:
         redial_us = streams * HANDSHAKE_US // len(new.servers)
         if abs(redial_us - last.redial_us) < SECOND_US // 2:  # Every process reads each new assignment.
             redial_us = last.redial_us
-        return replace(new, owners=owners, redial_us=redial_us)
+        return replace(new, owners=owners, redial_us=redial_us, behind=self._backlogs.any_lately)
 
     def _is_starting(self, new: Assignment, own: Heartbeat, now_us: int) -> bool:
         if own.at_us:

@@ -47,6 +47,8 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     readers: tuple[str, ...] = ()
     """The servers to whose readers experiments are dealt. An assigner of an earlier release names none."""
     homes: Homes = {}
+    behind: bool = False
+    """Some owner lags, or has lately. Work that can wait then goes slowly."""
     most_format: formats.Ledger | None = None
     """Never stored. A server sets it in its own copy while its ledgers must not move on; see `FormatGate`."""
 

@@ -12,6 +12,7 @@ A server is compared with its peers: those of its home region, or else all.
 """
 
 import logging
+import math
 from collections import Counter
 from collections.abc import Mapping
 from typing import NamedTuple
@@ -41,6 +42,8 @@ class Backlogs:
     def __init__(self) -> None:
         self.catching_up: set[str] = set()
         """The servers whose peers are."""
+        self.any_lately = False
+        self._lagged_us = -math.inf
         self._caught_up_us: dict[str, int] = {}
         """By home, and under "" for all."""
         self._slow: dict[str, _Slow] = {}
@@ -59,6 +62,8 @@ class Backlogs:
         is_steady: bool,
     ) -> None:
         """`work_us` has all able servers. Just after those change, a backlog says nothing of its owner."""
+        self._lagged_us = now_us if lagging else self._lagged_us
+        self.any_lately = now_us < self._lagged_us + CAUGHT_UP_AFTER_US
         homes = {name: _home_of(assignment, name) for name in work_us}
         peers = Counter(homes.values())
         behind = Counter(homes[name] for name in lagging)
