@@ -21,8 +21,10 @@ pytest_plugins = [
 ]
 
 # By default an example that takes 200 ms fails, and on a busy machine any example can.
-settings.register_profile("untimed", settings(), deadline=None, suppress_health_check=[HealthCheck.too_slow])
-settings.load_profile("untimed")
+settings.register_profile("random", settings(), deadline=None, suppress_health_check=[HealthCheck.too_slow])
+# Every run draws the same examples. `--hypothesis-profile random` looks for new ones.
+settings.register_profile("repeatable", settings.get_profile("random"), derandomize=True, database=None)
+settings.load_profile("repeatable")
 # Dozens of servers share this machine, so none may take all its cores for its own.
 os.environ.setdefault(CORES_VARIABLE, "2")
 
