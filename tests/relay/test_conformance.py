@@ -50,15 +50,22 @@ def test_every_row_of_many_threads_and_processes_counts_once_under_the_arm_that_
 
 
 def test_a_new_process_has_its_arm_at_once_and_hears_of_a_halt(machine, platform):
-    def answered_in_time():
-        driver = machine.driver()
-        driver.flips()
+    """A JVM's first `connect` takes 0.6 s of CPU to load its classes, so only a later one must be quick."""
+
+    def connects_quickly(driver):
         asked_s = time.monotonic()
         assert driver.connect(cluster="cache-01")
-        return time.monotonic() - asked_s < WELCOME_WAIT_S and driver
+        return time.monotonic() - asked_s < WELCOME_WAIT_S
+
+    def new_with_its_arm():
+        (driver := machine.driver()).flips()
+        was_quick, has_arm = connects_quickly(driver), driver.begin() == TREATED
+        assert has_arm or not was_quick, "It may go without only once it has waited for the relay."
+        return has_arm and driver
 
     machine.client()
-    client = until(answered_in_time)
+    client = until(new_with_its_arm)
+    until(lambda: client.close() and connects_quickly(client))
     assert client.begin() == TREATED
     assert client.begin(experiment="other") == UNSTAMPED
     platform.halted = True
