@@ -142,8 +142,13 @@ def run(folder: Path, seed: int, duration: str, html: Path | None) -> dict:
         print(command("history", "eviction"), command("audit", "eviction"), sep="\n", file=sys.stderr)
         rates = {name: fmean(hits[each] / hits["searches"] for each in COPIES[name]) for name in POLICIES}
         truth = {name: rate - rates["control"] for name, rate in rates.items()}
-        return {"truth": truth, "true_winner": max(truth, key=truth.get)} | {
-            key: results[key] for key in ("winner", "verdict", "effect", "low", "high", "ranking")
+        hit = results["metrics"][0]
+        return {
+            "truth": truth,
+            "true_winner": max(truth, key=truth.get),
+            "failed": [check["finding"] for check in hit["checks"] if check["status"] == "failed"],
+            **{key: hit[key] for key in ("likeliest", "launch")},
+            **{key: results[key] for key in ("winner", "verdict", "effect", "low", "high", "ranking")},
         }
 
 

@@ -3,11 +3,14 @@ import subprocess
 import sys
 from collections import Counter, defaultdict
 from itertools import product
+from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet
 import pytest
+from click.testing import CliRunner
 
+from switchback.cli.main import main
 from tests.agent.rig import ROOT
 from verification.harness.margins import Limit
 
@@ -87,9 +90,26 @@ def test_lru_against_lfu_agrees_with_the_service_s_answers_and_with_servers_that
     assert abs(hit["effect"] - hit["truth"]) < Limit(COPIES_DIFFER + hit["high"] - hit["low"]), printed
 
 
-def test_the_best_of_three_policies_wins_and_ships_though_a_server_is_killed():
-    """The checks for carry-over withhold about 1 run in 40 by chance: see journal/steady-ci.md."""
+def test_the_best_of_three_policies_wins_though_a_server_is_killed():
+    """Nothing but a sign of carry-over may keep it from shipping. Only one beyond chance fails a check.
+
+    That is 6 runs in 10,000. A lesser one widens the bound on a launch, and the next test judges that.
+    """
     command = [sys.executable, ROOT / "examples/valkey/candidates.py", "--short", "--json"]
     report = json.loads(printed := subprocess.check_output(command, text=True))
-    assert (report["winner"], report["verdict"]) == (report["true_winner"], "better"), printed
+    assert report["winner"] == report["true_winner"] and not report["failed"], printed
+    assert report["likeliest"]["low"] > 0, printed
+    is_held_back = report["verdict"] == "undecided" and report["launch"]["low"] <= 0
+    assert report["verdict"] == "better" or is_held_back, printed
     assert abs(report["effect"] - report["truth"][report["winner"]]) < Limit(COPIES_DIFFER), printed
+
+
+def test_a_recorded_run_of_that_winner_ships():
+    """The file has the sealed slices of the winner's own blocks, from `candidates.py --short`."""
+    times = "--block", "4s", "--washout-slices", "6", "--settles-within", "2s"
+    file = str(Path(__file__).with_name("recorded_winner.csv"))
+    done = CliRunner().invoke(main, ["analyze", file, *times, "--better", "higher", "--json"])
+    found = json.loads(done.stdout)
+    assert found["verdict"] == "better" and found["low"] > found["effect"] / 2
+    checks = {each["name"]: (each["status"], each["bears"]) for each in found["metrics"][0]["checks"]}
+    assert {checks[name] for name in ("carry_over", "previous_arm", "long_holds")} == {("passed", False)}
