@@ -87,11 +87,11 @@ class Agent:
         self.start()
 
     def start(self):
+        """Linux shares the CPU by session, and the test's own is busy with traffic and polling."""
         starts = self.said().count("keeps its state")
+        command = *self._under, BIN / "switchback", "agent", *self._options
         with self.log.open("a") as log:
-            self.process = self._rig.start(
-                *self._under, BIN / "switchback", "agent", *self._options, stderr=log
-            )
+            self.process = self._rig.start(*command, stderr=log, start_new_session=True)
         until(lambda: self.process.poll() is not None or self.said().count("keeps its state") > starts)
         assert self.process.poll() is None, self.said()
         self._rig.strays += psutil.Process(self.process.pid).children(recursive=True)
