@@ -28,5 +28,9 @@ class RemovedError(UnavailableError):
         super().__init__(f"{server} was removed from this install")
 
 
+class WentBackError(SwitchbackError):
+    """The metadata store is behind what this server has read from it, so the server must start afresh."""
+
+
 class FormatError(SwitchbackError):
     """Bytes from a peer or a disk break their format or one of its limits."""

@@ -120,11 +120,6 @@ def test_every_unit_with_a_read_only_system_has_a_folder_for_temporary_files():
     assert units and all("PrivateTmp=yes" in unit for unit in units if "ProtectSystem=strict" in unit)
 
 
-def still_open(reason, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
-@still_open("Fleet time resumes at the snapshot, and the lost blocks end there.")
 @simulated
 async def test_a_rollback_loses_every_block_up_to_its_witness_s_last_answer():
     world = await running(lease_us=60 * SECOND_US)
@@ -135,7 +130,6 @@ async def test_a_rollback_loses_every_block_up_to_its_witness_s_last_answer():
     assert record.is_lost("a", record.experiment.block_at(answered_us) - 1)
 
 
-@still_open("`give-up` marks every stream as gone, and nothing remembers their leases.")
 @simulated
 async def test_after_a_give_up_no_seal_omits_a_node_that_is_cut_off():
     world = await running(lease_us=120 * SECOND_US)
@@ -149,7 +143,6 @@ async def test_after_a_give_up_no_seal_omits_a_node_that_is_cut_off():
     )
 
 
-@still_open("A server ignores a store whose revision is below the one that it has seen.")
 @simulated
 async def test_a_server_that_runs_through_a_rollback_of_the_metadata_drops_the_lost_history():
     world = await running()
@@ -160,6 +153,10 @@ async def test_a_server_that_runs_through_a_rollback_of_the_metadata_drops_the_l
     metadata.entries, metadata.revision = entries, revision
     await asyncio.sleep(30)
     assert "lost" not in world.install.machines["s1"].server.core.catalog.records
+
+
+def still_open(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
 @still_open("It takes only absence or wrong bytes for a loss.", UnavailableError)

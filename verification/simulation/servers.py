@@ -1,6 +1,7 @@
 """Production servers on simulated machines, with traps all through a commit, seal, split and takeover."""
 
 import asyncio
+import contextvars
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
@@ -10,6 +11,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 
 from switchback.api.credentials import token_hash
+from switchback.errors import WentBackError
 from switchback.ledger.seal import Seal
 from switchback.ledger.shards import shard_for
 from switchback.log.chain import HEADS, Chapter, Reports, SealParts
@@ -171,7 +173,7 @@ class Server:
         )
         self.core.attach_disks(self.store)
         machine.disk.on_sync = self._synced
-        self._tasks = [self.process.spawn(self.core.run()), self.process.spawn(self.store.run())]
+        self._tasks = [self.process.spawn(self._run_core()), self.process.spawn(self.store.run())]
         if install.zones:
             check = LossCheck(
                 self.meta, self.store, membership.peers, lambda: self.core.catalog.restoration.is_restored
@@ -179,6 +181,14 @@ class Server:
             self._tasks.append(self.process.spawn(check.run()))
         for task in self._tasks:
             self.process.watch(task)
+
+    async def _run_core(self) -> None:
+        """Its launcher starts it again if it ends."""
+        try:
+            await self.core.run()
+        except* WentBackError:
+            asyncio.get_running_loop().call_later(1, self._machine.start, context=contextvars.Context())
+            self.process.kill()
 
     @property
     def shards(self) -> dict[str, OwnedShard]:

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections.abc import Iterable, Mapping
 
 from switchback.backup.all_packs import PACKS_AT_ONCE, AllPacks
-from switchback.backup.new_history import History
+from switchback.backup.histories import History
 from switchback.backup.segments import each
 from switchback.metadata.store import Entry, Outcome
 from switchback.segments.pack import kind_of
@@ -24,7 +24,8 @@ class MergedCopy:
         self.last_revision = id
         self.known_damage: dict[str, int] = {}
         """As in `MetadataCopy`."""
-        self.rollbacks_us: set[int] = set()
+        self.rollbacks: set[int] = set()
+        """Where the ranks of each begin."""
         self._whole_at = 0
         """The revision of the last whole copy."""
         self._entries: dict[str, tuple[int, bytes, int]] = {}
@@ -41,7 +42,7 @@ class MergedCopy:
         for pack, end in copy.known_damage.items():
             self.known_damage[pack] = max(end, self.known_damage.get(pack, 0))
         if rollback := copy.entries.get(ROLLBACK):
-            self.rollbacks_us.add(rollback_in(_outcome_of({ROLLBACK: rollback[1]})).at_us)
+            self.rollbacks.add(rollback_in(_outcome_of({ROLLBACK: rollback[1]})).ranks_from)
 
     def entries(self) -> dict[str, bytes]:
         """What the last whole copy lacks is gone."""
@@ -79,7 +80,7 @@ class Claims:
 
     def __init__(self, histories: Iterable[MergedCopy]) -> None:
         self._starts = sorted(
-            (max(start, one.id), one.id) for one in histories for start in (0, *one.rollbacks_us)
+            (max(start, one.id), one.id) for one in histories for start in (0, *one.rollbacks)
         )
 
     def history_of(self, claim: int) -> int | None:

@@ -7,7 +7,9 @@
     anything else an owner needs    The shard gets a new checkpoint, and unsealed blocks are lost.
 
 Those blocks held acknowledged rows that are gone, and dedupe marks that say which. So they never seal, and
-a batch that comes again can only be late. One transaction changes a cluster's heads, its experiments and the
+a batch that comes again can only be late. `rosters` says which nodes are still awaited.
+
+One transaction changes a cluster's heads, its experiments and the
 retention together, and fences its owners. If the experiments are too many for that, some go first.
 """
 
@@ -23,7 +25,7 @@ from msgspec.structs import replace
 
 from switchback import spans
 from switchback.api.backup import Snapshot
-from switchback.backup import owed, salvage
+from switchback.backup import owed, rosters, salvage
 from switchback.backup.all_packs import AllPacks, packs_of
 from switchback.backup.folder import frame_of
 from switchback.backup.lost_chapters import LostChapters
@@ -37,7 +39,7 @@ from switchback.deploy.remote import require_ready
 from switchback.errors import InputError, UnavailableError
 from switchback.ledger import lost
 from switchback.ledger.ledger import Ledger
-from switchback.ledger.records import Step
+from switchback.ledger.records import Record, Step
 from switchback.ledger.shards import cluster_of
 from switchback.log.archive import read_every_page, tally_pages
 from switchback.log.chain import (
@@ -61,11 +63,11 @@ from switchback.schedule.versions import ExperimentRecord, Gap
 from switchback.segments.store import PackGroup, Ref
 from switchback.server.catalog.catalog import EXPERIMENTS, rollback_puts
 from switchback.server.catalog.copies import copy_of, store_copy
+from switchback.server.catalog.new_history import Evidence, beginning
 from switchback.server.catalog.restore_state import (
     CATALOG,
     RESTORE,
     ROLLBACK,
-    ranked,
     restoration_in,
     rollback_in,
 )
@@ -133,7 +135,7 @@ async def give_up_in(target: Servers, packs: AllPacks, force: bool, by: str) -> 
         clusters = sorted(set(map(cluster_of, found)))
         shards = [shard for shard in heads_of(snapshot) if cluster_of(shard) in clusters]
         chapters = LostChapters(
-            packs, shards, expiry_of(snapshot), restoration_in(read), rollback_in(read).at_us
+            packs, shards, expiry_of(snapshot), restoration_in(read), rollback_in(read).ranks_from
         )
         new_relinker = partial(Relinker, packs, committed, chapters)
         for cluster in clusters:
@@ -210,12 +212,14 @@ class _Cluster:
             if tried >= _TRIES_UNFENCED:
                 await self._fence(keys)
             read, snapshot = await _read(self._target, self._packs, keys)
-            put = await self._changes(snapshot)
+            known, records = rollback_in(read), histories_of(snapshot)
+            new = beginning(
+                "give_up", Evidence(snapshot.at_us, restoration_in(read), known, records, read.revision)
+            )
+            put = await self._changes(snapshot, new.leases_end_us.get(self._name, 0))
             if first_gaps is None:
                 first_gaps = self._gaps_in(snapshot.entries)
-            # Nodes may be ahead of the mended logs, which must not pass for a rollback.
-            revision = ranked(read.revision, restoration_in(read), known := rollback_in(read))
-            put |= rollback_puts(known.counting_on(revision, snapshot.at_us))
+            put |= rollback_puts(new.rollback)
             if outcome := await self._commit(read, put):
                 entries = {key: (outcome.revision, value) for key, value in put.items()}
                 copy = copy_of(restoration_in(read), known, snapshot.at_us, entries)
@@ -248,7 +252,7 @@ class _Cluster:
         for key, entry in (await self._target.transact(read=keys)).entries.items():
             await self._target.transact(expect={key: entry.revision}, put={key: entry.value})
 
-    async def _changes(self, snapshot: Snapshot) -> dict[str, bytes]:
+    async def _changes(self, snapshot: Snapshot, leases_end_us: int) -> dict[str, bytes]:
         name, policy, old_heads, before = (
             self._name,
             policy_of(snapshot),
@@ -271,10 +275,16 @@ class _Cluster:
             places = await _lost_tallies(self._packs, old)
             after = [self._without_blocks(record, places, now_us) for record in after]
         for shard in stuck:
-            state = await self._state(shard, old_heads, heads[name].reports, after, now_us)
-            (ref,) = await put_whole(partial(self._packs.put, "raw", group=group), [state])
             checkpoint = heads[shard].checkpoint
             assert checkpoint
+            _, salvaged = await salvage.load(
+                self._packs, shard, replace(old_heads[shard], reports=heads[name].reports), old_heads
+            )
+            live = await rosters.last_known(self._packs, name, checkpoint)
+            state = _caught_up(
+                salvaged, rosters.records_for(salvaged.state, live, now_us, leases_end_us), after, now_us
+            )
+            (ref,) = await put_whole(partial(self._packs.put, "raw", group=group), [state])
             checkpoint = replace(checkpoint, state=ref, state_in_parts=needs_parts(state))
             heads[shard] = replace(heads[shard], checkpoint=checkpoint, ready={}, parts=None)
         put = {HEADS + s: msgspec.msgpack.encode(head) for s, head in heads.items() if head != old_heads[s]}
@@ -342,19 +352,11 @@ class _Cluster:
         (ref,) = await packs.put("raw", [msgspec.msgpack.encode(chapter)], group)
         return replace(head, checkpoint=Checkpoint(min(packs.lost, key=frame_of), ref))
 
-    async def _state(
-        self,
-        shard: str,
-        heads: Mapping[str, Head],
-        seals: Ref | None,
-        records: list[ExperimentRecord],
-        now_us: int,
-    ) -> bytes:
-        _, ledger = await salvage.load(self._packs, shard, replace(heads[shard], reports=seals), heads)
-        state = ledger.state
-        owed.presume(state, records, state.at_us, now_us)
-        ledger.replay(
-            Step(now_us, state.worked_us, [*lost.farewells(ledger), *lost.records_due(state, records)])
-        )
-        lost.lose(ledger, (record for record in records if record.loss))
-        return ledger.checkpoint()
+
+def _caught_up(ledger: Ledger, roster: list[Record], records: list[ExperimentRecord], now_us: int) -> bytes:
+    """Its checkpoint, with that roster and without the lost blocks."""
+    state = ledger.state
+    owed.presume(state, records, state.at_us, now_us)
+    ledger.replay(Step(now_us, state.worked_us, [*roster, *lost.records_due(state, records)]))
+    lost.lose(ledger, (record for record in records if record.loss))
+    return ledger.checkpoint()

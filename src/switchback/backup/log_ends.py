@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from switchback.backup.all_packs import PACKS_AT_ONCE, AllPacks
 from switchback.backup.found_copies import Claims, FoundCopies, MergedCopy
 from switchback.backup.found_links import FoundLinks
-from switchback.backup.new_history import chosen
+from switchback.backup.histories import chosen
 from switchback.backup.segments import each
 from switchback.errors import InputError
 from switchback.ledger.shards import shard_name

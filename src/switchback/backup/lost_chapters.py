@@ -61,14 +61,14 @@ class LostChapters:
         shards: Collection[str],
         expiry: Expiry,
         restoration: Restoration,
-        rolled_back_us: int = 0,
+        rolled_back_at: int = 0,
     ) -> None:
         """`shards` has every shard of the clusters that it may be asked about."""
         self._packs, self._expiry = packs, expiry
         self._clusters = set(map(cluster_of, shards))
         self._split = {cluster_of(shard) for shard in shards if shard not in self._clusters}
         replaced_at = restoration.revisions_before if restoration.opened is None else restoration.opened
-        replaced_at = max(replaced_at if restoration.backup else 0, rolled_back_us)
+        replaced_at = max(replaced_at if restoration.backup else 0, rolled_back_at)
         self._first_claim = replaced_at if isinstance(packs, InBucket) else 0
         """See rule 4."""
         self._read_packs: set[str] = set()

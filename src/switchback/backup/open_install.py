@@ -28,6 +28,7 @@ from switchback.schedule.durations import format_instant
 from switchback.segments.store import FIRST_GROUP, PackGroup, Ref, SegmentKind
 from switchback.server.catalog.catalog import CREDENTIALS, EXPERIMENTS, restoration_puts
 from switchback.server.catalog.copies import MetadataCopy, store_copy
+from switchback.server.catalog.new_history import Evidence, beginning
 from switchback.server.catalog.restore_state import (
     CATALOG,
     REBUILD,
@@ -76,8 +77,11 @@ async def check_releases(target: Target, install: Install) -> None:
             )
 
 
-async def begin(target: Servers, source: str, snapshot: Snapshot, folder_us: int = 0) -> Outcome:
-    """Close the install, or find it closed for this source: a backup's id, or `REBUILD`."""
+async def begin(target: Servers, source: str, evidence: Evidence, folder_us: int = 0) -> Outcome:
+    """Close the install, or find it closed for this source: a backup's id, or `REBUILD`.
+
+    `evidence` is as of the source's last moment.
+    """
     while True:
         outcome = await target.transact(read=[CATALOG, RESTORE, RETENTION, HOMES, EXPERIMENTS, HEADS])
         state = restoration_in(outcome)
@@ -88,15 +92,14 @@ async def begin(target: Servers, source: str, snapshot: Snapshot, folder_us: int
         if state.backup:
             raise InputError(f"This install holds part of another backup, {state.backup}. {NEVER}")
         _check_empty(outcome)
-        if (now_us := await target.now_us()) < snapshot.at_us:
+        if (now_us := await target.now_us()) < evidence.now_us:
             # Nodes and buckets tell two restores of one backup apart by this time.
-            now_us = snapshot.at_us + now_us % SECOND_US
-        # No store makes a revision each microsecond, so this is past every history that has ended by now.
-        revisions_before = max(now_us, snapshot.revision)
+            now_us = evidence.now_us + now_us % SECOND_US
+        new = beginning("rebuild" if source == REBUILD else "restore", evidence._replace(now_us=now_us))
         state = Restoration(
             backup=source,
             at_us=now_us,
-            revisions_before=revisions_before,
+            revisions_before=new.ranks_from,
             apart=source != REBUILD,
             folder_us=folder_us,
         )

@@ -10,7 +10,7 @@ that only at the operator's word. Without that, any of these doubts makes it ref
 4. A pack has lost bytes, and no server has copied all the metadata since it knew of that.
 5. A log rests on a version of an experiment that no copy has.
 
-`new_history` has the rules for where the install then begins.
+`server.catalog.new_history` has the rules for where the install then begins.
 """
 
 import asyncio
@@ -25,8 +25,8 @@ from switchback.api.backup import Snapshot
 from switchback.backup.all_packs import AllPacks, packs_of
 from switchback.backup.epoch import Ended, new_epoch
 from switchback.backup.found_copies import histories_in
+from switchback.backup.histories import History, chosen
 from switchback.backup.log_ends import LogEnds, refs_in
-from switchback.backup.new_history import Evidence, History, beginning, chosen
 from switchback.backup.open_install import OWNER, Servers, begin, check_releases, finish, keep_removed
 from switchback.backup.segments import LOGS_AT_ONCE, each
 from switchback.backup.snapshots import heads_of, histories_of, under
@@ -52,11 +52,13 @@ from switchback.segments.pack import kind_of
 from switchback.segments.store import Ref
 from switchback.server.catalog.catalog import EXPERIMENTS, rollback_puts
 from switchback.server.catalog.copies import HAD_WEBHOOK
+from switchback.server.catalog.new_history import Evidence, beginning
 from switchback.server.catalog.restore_state import (
     REBUILD,
     RESTORE,
     RESTORED_FOLDER,
     ROLLBACK,
+    history_begins,
     restoration_in,
     rollback_in,
 )
@@ -205,11 +207,11 @@ async def from_packs(
     if any(doubts) and not accept_loss:
         raise InputError(_refusal(list(filter(None, doubts)), may_lack_changes))
     entries |= {HEADS + s: msgspec.msgpack.encode(replace(h, owner=OWNER)) for s, h in logs.heads.items()}
-    snapshot = replace(snapshot, revision=evidence.first_revision, at_us=logs.end_us)
-    begun = await begin(target, REBUILD, snapshot, folder_us)
+    snapshot = replace(snapshot, at_us=logs.end_us)
+    begun = await begin(target, REBUILD, evidence, folder_us)
     now_us, ended = restoration_in(begun).at_us, list[Ended]()
     await target.await_time(now_us)
-    records, rollback = beginning(evidence, now_us, by)
+    _, rollback, records, _ = beginning("rebuild", evidence._replace(now_us=now_us), by)
     entries |= {EXPERIMENTS + record.name: record.stored() for record in records}
     if rollback != evidence.rollback:
         entries[ROLLBACK] = rollback_puts(rollback)[ROLLBACK]
@@ -259,14 +261,16 @@ class _Logs:
         return sorted({*self._shards, *self._ends.unnoted_us, *named})
 
     def evidence(self) -> Evidence:
+        """As of the logs' end."""
         return Evidence(
-            list(self._records.values()),
+            self.end_us,
             self._opening,
             self._rollback,
-            self._ends.last_revision,
-            self._ends.last_revision_of_any,
-            self._last_blocks,
-            self._first_unknown_blocks,
+            list(self._records.values()),
+            store_revision=max(0, self._ends.last_revision - history_begins(self._opening, self._rollback)),
+            highest_rank=self._ends.last_revision_of_any,
+            last_blocks=self._last_blocks,
+            first_unknown_blocks=self._first_unknown_blocks,
         )
 
     async def add(self, cluster: str) -> None:

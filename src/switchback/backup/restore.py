@@ -34,6 +34,7 @@ from switchback.segments import pack as packs
 from switchback.segments.bucket import Bucket
 from switchback.segments.store import Ref
 from switchback.server.catalog.catalog import EXPERIMENTS
+from switchback.server.catalog.new_history import Evidence
 from switchback.server.catalog.restore_state import restoration_in
 from switchback.server.settings import AWAIT_RESTORE
 from switchback.spans import Spans, union
@@ -151,7 +152,8 @@ async def _restore(
     async with contextlib.AsyncExitStack() as cleanup:
         target = Target(install, cleanup)
         await check_releases(target, install)
-        begun = await begin(target, backup.id, backup.snapshot)
+        evidence = Evidence(backup.snapshot.at_us, highest_rank=backup.snapshot.revision)
+        begun = await begin(target, backup.id, evidence)
         now_us, store = restoration_in(begun).at_us, FolderSegments(folder, lost=backup.lost)
         try:
             if await target.now_us() < backup.snapshot.at_us:

@@ -456,9 +456,11 @@ def with_gap(
     cause: GapCause,
     now_us: int,
     author: str,
+    to_end: bool = False,
 ) -> ExperimentRecord:
     """Those clusters lose their blocks from there on, up to the next pair that nodes can run whole."""
-    end = min(_gap_end(record.experiment, now_us), record.blocks + record.blocks % 2)
+    last = record.blocks + record.blocks % 2
+    end = last if to_end else min(_gap_end(record.experiment, now_us), last)
     found = _first_unsealed_blocks(record, first_unsealed)
     firsts = {cluster: first for cluster, first in found.items() if cluster in first_unsealed and first < end}
     if record.loss or not firsts:
@@ -468,10 +470,10 @@ def with_gap(
 
 
 def with_rollback(
-    record: ExperimentRecord, first_blocks: Mapping[str, int], until_us: int
+    record: ExperimentRecord, first_blocks: Mapping[str, int], until_us: int, to_end: bool = False
 ) -> ExperimentRecord:
     """Those clusters lose their blocks from there until then. All that lose them until then share a gap."""
-    lost = with_gap(record, first_blocks, "rollback", until_us, "")
+    lost = with_gap(record, first_blocks, "rollback", until_us, "", to_end)
     if lost is record:
         return record
     *earlier, new = lost.gaps

@@ -332,6 +332,7 @@ class ServerCore(Core):
 
     def _after_heartbeat(self, read: CatalogRead | None) -> None:
         if read:
+            self.catalog.check_not_behind(read)
             self._catalog_reads.put_nowait(read)
         self._hear_witnesses()
         self._brief(read)

@@ -20,7 +20,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from switchback.clock import Interval
-from switchback.errors import FormatError, InputError, NotFoundError, UnavailableError
+from switchback.errors import FormatError, InputError, NotFoundError, UnavailableError, WentBackError
 from switchback.metadata import audit_trail
 from switchback.metadata.checksums import DAMAGED
 from switchback.metadata.store import MAX_OPERATIONS, Expected, MetaStore, Outcome
@@ -52,6 +52,7 @@ from switchback.server.catalog.credentials import (
     first_credentials,
 )
 from switchback.server.catalog.edition import Edit, Edition
+from switchback.server.catalog.new_history import Evidence, beginning
 from switchback.server.catalog.restore_state import (
     CATALOG,
     RESTORE,
@@ -81,8 +82,6 @@ CONFLICTS_OF_A_STOP = 2
 """After so many, a halt, a pause or a suspension is written whatever has become of other experiments."""
 MAX_TIMEOUTS = 2
 ROLLED_BACK = "the servers came back from older disks"
-_MOST_GRANTED = 2**60
-"""No node is believed beyond this, so that revisions keep room to grow."""
 _LIVE = "waiting", "running"
 
 log = logging.getLogger(__name__)
@@ -139,6 +138,7 @@ class Catalog:
         self.lacks_experiment = False
         """Some experiment is among those, so no measurement is known to be outside every block."""
         self._catalog_revision = -1
+        self._seen = CatalogRead(0, 0, None)
         self._recent = RecentWrites()
         self._items: dict[str, Schedule | Credential | str] = {}
         self._revisions: dict[str, int] = {}
@@ -162,7 +162,7 @@ class Catalog:
     @property
     def plans_guard(self) -> Expected:
         """Expect this in a transaction that is right unless `plans` would now give more blocks."""
-        return {CATALOG: beginning} if (beginning := self._recent.beginning) else self.guard
+        return {CATALOG: prefix} if (prefix := self._recent.beginning) else self.guard
 
     def known_now(self) -> Interval:
         if (now := self.now()) is None:
@@ -295,6 +295,15 @@ class Catalog:
             if not ((now := self.now()) and (put := self._horizon_moves(now.high_us))):
                 return
             await self._transact(put)
+
+    def check_not_behind(self, read: CatalogRead) -> None:
+        """Call it between heartbeats. All that a server holds in memory rests on rising revisions."""
+        if (
+            read.catalog_revision < self._seen.catalog_revision
+            or read.store_revision < self._seen.store_revision
+        ):
+            raise WentBackError("the metadata store has gone back, so this server starts afresh")
+        self._seen = read._replace(catalog_revision=max(read.catalog_revision, self._catalog_revision))
 
     async def follow(self, read: CatalogRead) -> None:
         """Costs no transaction while the copy is current."""
@@ -460,7 +469,7 @@ class Catalog:
 
         `granted` is the revision of the witness's last grant.
         """
-        await self.read()
+        await self.refresh()  # So each halt finds its horizon where the lost history may have had it.
         while self.rollback.revisions_before == known.revisions_before:
             now_us = self.known_now().high_us
             live = (
@@ -470,15 +479,21 @@ class Catalog:
                 with contextlib.suppress(InputError):  # It has just finished.
                     await self.halt(name, "switchback", reason=ROLLED_BACK)
                 continue
-            earliest_us = min(filter(None, (answered_us, self.rollback.answered_us)), default=0)
-            rollback = Rollback(at_us=now_us, experiments=frozenset(self.records), answered_us=earliest_us)
+            evidence = Evidence(now_us, self.restoration, self.rollback, list(self.records.values()))
+            store_revision = self.revision - ranked(0, self.restoration, self.rollback)
+            evidence = evidence._replace(
+                store_revision=store_revision, witness_revision=granted, witness_us=answered_us
+            )
             act = audit_trail.Act(now_us, "switchback", "rollback", "", f"{ROLLED_BACK}, as {witness} showed")
-            put = rollback_puts(rollback.counting_on(max(self.revision, min(granted, _MOST_GRANTED)), now_us))
+            put = rollback_puts(beginning("rollback", evidence).rollback)
             await self._write_whole(put | audit_trail.puts("install", [act]))
 
     async def lose_to_rollback(self, name: str, first_blocks: Mapping[str, int], until_us: int) -> None:
+        """Until the note of the rollback means to the run's end, since nothing dates the lost history's."""
+
         def decide(_: int) -> tuple[dict[str, bytes], None]:
-            return self._record_put(changes.with_rollback(self.record_of(name), first_blocks, until_us)), None
+            record, to_end = self.record_of(name), until_us >= self.rollback.at_us
+            return self._record_put(changes.with_rollback(record, first_blocks, until_us, to_end)), None
 
         await self._write(decide)
 

@@ -8,7 +8,6 @@ The key `rollback` is part of the catalog in the same way. `server.ingest.rollba
 """
 
 import msgspec
-from msgspec.structs import replace
 
 from switchback import formats
 from switchback.api.status import EMPTY
@@ -68,7 +67,7 @@ class Rollback(msgspec.Struct, frozen=True, kw_only=True):
 
     format: formats.Rollback = 1
     at_us: int = 0
-    """When that was noted, or 0 if it never was. The lost history ended before."""
+    """When that was noted, or 0 if it never was. Fleet time may have been behind the lost history."""
     experiments: frozenset[str] = frozenset()
     """All that there were then."""
     revisions_before: int = 0
@@ -77,14 +76,14 @@ class Rollback(msgspec.Struct, frozen=True, kw_only=True):
     """When the lost history last answered the witness. 0 once `ingest.sealed_again` has done its work."""
     rebuilt_before: int = 0
     """As `revisions_before`, for a rebuild that found that ahead of the time. It excuses no witness."""
+    ranks_before: int = 0
+    """Past every rank in the lost history's packs. 0.8.0 took `at_us` for that."""
 
-    def counting_on(self, revision: int, now_us: int) -> "Rollback":
-        """From past every revision of the lost history. No store makes one each microsecond."""
-        return replace(self, revisions_before=max(now_us, revision + MOST_LOST_REVISIONS))
+    @property
+    def ranks_from(self) -> int:
+        return max(self.at_us, self.ranks_before)
 
 
-MOST_LOST_REVISIONS = 10**9
-"""Time is no bound if a wall clock was ahead at `init`."""
 _rollbacks = msgspec.msgpack.Decoder(Rollback)
 _NEVER_RESTORED = Restoration(done=True)
 _restorations = msgspec.msgpack.Decoder(Restoration)
@@ -109,7 +108,7 @@ def ranked(store_revision: int, restoration: Restoration, rollback: Rollback) ->
 
 def history_begins(restoration: Restoration, rollback: Rollback) -> int:
     """Added to the store's revisions in packs. What a rollback lost stays in a bucket, and ranks lower."""
-    return max(restoration.revisions_before, rollback.at_us)
+    return max(restoration.revisions_before, rollback.ranks_from)
 
 
 def folder_of(restored_us: int) -> str:

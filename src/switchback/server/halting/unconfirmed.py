@@ -10,6 +10,7 @@ from switchback.schedule.experiment import Experiment
 from switchback.schedule.pauses import Pause
 from switchback.schedule.rules import LEASE_RANGE_US
 from switchback.schedule.versions import ExperimentRecord, Loss
+from switchback.server.catalog.catalog import ROLLED_BACK
 from switchback.server.halting.halt_status import (
     HaltStatus,
     UnconfirmedNode,
@@ -113,6 +114,12 @@ def _of_unheard(
             f"The restore lost the record of which nodes of {cluster} have a grant. One that has not reached "
             f"these servers follows the schedule until {until} at most. An edit after the backup may have "
             "made that later, or added other clusters."
+        )
+    elif record.halt_reason == ROLLED_BACK:
+        pending = False
+        text = (
+            f"The rollback lost the record of which nodes of {cluster} have a grant. One that has not "
+            "reached these servers follows the schedule for one lease, unless a lost edit made that longer."
         )
     elif len(known) < len(shards):
         text = f"The server that owns {cluster} has not confirmed the {news}. Its nodes stop by {until}."

@@ -5,7 +5,7 @@
 2. Servers that nobody tells the time may resume it where their disks left off. One that began behind its
    wall clock therefore doubts every seal since its start.
 3. The lost history sealed only blocks that had ended when the servers came back. The first report that is
-   well after that Ack is no earlier. Later blocks keep their seals.
+   well after that Ack is no earlier. Later blocks keep their seals, unless the time was resumed.
 4. The key `rollback` has that time until this is done, so another server can take over.
 """
 
@@ -62,7 +62,7 @@ class SealedAgain:
             ref = decode_head(entry.value).reports if start_of(key.removeprefix(HEADS)) == FIRST else None
             try:
                 while ref and (link := await read_link(self._store, ref)).at_us > since_us:
-                    if link.at_us > rollback.answered_us + _LONGEST_COMMIT_US:
+                    if self.resumed_us is None and link.at_us > rollback.answered_us + _LONGEST_COMMIT_US:
                         back_us = min(back_us, link.at_us)
                     for name, cluster, block, _ in link.encoded():
                         if block is not None:
