@@ -7,7 +7,7 @@ from functools import partial
 
 import click
 
-from verification.simulation.scenario import run_seed
+from verification.simulation.scenario import run_repairs, run_seed
 from verification.simulation.servers import STEPS
 
 _SHOWN = 3
@@ -37,6 +37,7 @@ def _parse_seeds(_context: click.Context, _option: click.Parameter, text: str) -
 @click.option("--zones", is_flag=True, help="Run servers in zones, and destroy, cut off or pause one.")
 @click.option("--regions", is_flag=True, help="Run three regions, and evacuate, cut off or destroy one.")
 @click.option("--rebuild", is_flag=True, help="Lose etcd, and rebuild the install from its packs.")
+@click.option("--repairs", is_flag=True, help="Run sequences of restores, rebuilds, give-ups and rollbacks.")
 @click.option("--pauses", is_flag=True, help="Also pause and resume, and check the receipts.")
 def main(
     seeds: range,
@@ -49,6 +50,7 @@ def main(
     zones: bool,
     regions: bool,
     rebuild: bool,
+    repairs: bool,
     pauses: bool,
 ) -> None:
     """Run the production code under seeded faults, and check the five promises."""
@@ -57,7 +59,9 @@ def main(
     failed = []
     with ProcessPoolExecutor(min(jobs, len(seeds))) as pool:
         for result in pool.map(
-            partial(
+            partial(run_repairs, trace=trace)
+            if repairs
+            else partial(
                 run_seed,
                 trace=trace,
                 crash_at=crash_at,
@@ -87,7 +91,7 @@ def main(
     )
     if failed:
         flags = " --long" * long + " --races" * races + " --zones" * zones + " --rebuild" * rebuild
-        flags += " --regions" * regions + " --pauses" * pauses
+        flags += " --regions" * regions + " --pauses" * pauses + " --repairs" * repairs
         raise SystemExit(f"To see why, run it again with --seeds {failed[0]} --trace{flags}")
 
 

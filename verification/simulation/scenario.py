@@ -29,6 +29,7 @@ from verification.simulation.network import LONGEST_DELAY_S
 from verification.simulation.nodes import EXPERIMENTS
 from verification.simulation.pausing import keep_pausing
 from verification.simulation.rawlog import Stored
+from verification.simulation.repairs import Repairs
 from verification.simulation.story import story
 from verification.simulation.world import SEALS_WITHIN_S, StuckError, World
 
@@ -64,6 +65,39 @@ def run_seed(
     gc.collect()
     with patch.object(logging, "lastResort", logging.NullHandler()):  # Nodes warn while the loop unwinds.
         return simulate(_run(seed, trace, crash_at, long, racing, zoned, rebuilding, regional, pausing))
+
+
+def run_repairs(seed: int, *, trace: bool = False) -> Result:
+    """Repairs may lose what they say, so these seeds have an oracle of their own."""
+    gc.collect()
+    with patch.object(logging, "lastResort", logging.NullHandler()):
+        return simulate(_run_repairs(seed, trace))
+
+
+async def _run_repairs(seed: int, trace: bool) -> Result:
+    world = World(seed, 3 if seed % 5 == 0 else 1)
+    small: list[tuple[Any, str, float]] = [
+        (chain, "CHAPTER_SEGMENTS", world.random.choice([5, 20, chain.CHAPTER_SEGMENTS])),
+        (writer, "PACK_BYTES", 16 << 10),
+        (limits, "SPLIT_STREAMS", 2 if seed % 3 == 0 else 100),
+        (copies, "HEADS_EVERY_S", world.random.choice([5, copies.HEADS_EVERY_S])),
+    ]
+    repairs, evidence = Repairs(world), world.evidence
+    failures = repairs.record.failures
+    with _patched(world, small), _logs(evidence, trace):
+        try:
+            await repairs.run()
+        except* StuckError as stuck:
+            failures["progress"] += map(str, stuck.exceptions)
+        except* Exception as crashes:
+            virtual_loop().errors += crashes.exceptions
+    if errors := virtual_loop().errors:
+        failures["crash"] = ["".join(traceback.format_exception(error)) for error in errors]
+        errors.clear()
+    evidence.counts["seconds"] = (true_us() - EPOCH_US) // SECOND_US
+    evidence.counts["measurements.recorded"], evidence.counts["seals"] = len(evidence.requests), len(evidence.seen)
+    notes = [f"{(at_us - EPOCH_US) / SECOND_US:9.3f} {text}" for at_us, text in evidence.trace if trace]
+    return Result(seed, dict(failures), evidence.counts, "", notes)
 
 
 async def _run(
