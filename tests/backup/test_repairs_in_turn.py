@@ -8,18 +8,20 @@ import pytest
 
 from switchback.api.credentials import token_hash
 from switchback.backup.give_up import give_up_in
+from switchback.backup.rosters import FORGOTTEN
 from switchback.clock import SECOND_US
 from switchback.deploy import install as installs
 from switchback.deploy.bundle import Server
 from switchback.deploy.manifest import Manifest
 from switchback.deploy.zones import seated
-from switchback.errors import UnavailableError
+from switchback.errors import InputError, UnavailableError
 from switchback.log.chain import HEADS, decode_head
 from switchback.log.retention import RETENTION, policy_in
 from switchback.metadata.store import Outcome
 from switchback.schedule import changes
 from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.layout import region_of
+from switchback.segments.pack import is_name
 from switchback.server.catalog import copies
 from switchback.server.catalog.catalog import CREDENTIALS
 from switchback.server.catalog.credentials import Credential
@@ -27,12 +29,13 @@ from switchback.server.catalog.restore_state import ROLLBACK, Rollback
 from switchback.server.placement.homes import HOMES
 from switchback.wire.limits import MAX_EXPERIMENTS
 from tests.backup.test_homes import AT_HOME, ZONES
-from tests.backup.test_new_history import on_server, rebuild, running, spoil, stop, works
+from tests.backup.test_new_history import keep_files, on_server, rebuild, running, spoil, stop, works
 from tests.backup.test_rollback import put_back, restart, servers_die, snapshot
 from tests.schedule.world import T0, S, experiment
 from tests.simulation.test_give_up import read_seals
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
+from verification.simulation.pausing import unconfirmed
 from verification.simulation.rebuilds import Operator, equip, packs_of, start_empty
 from verification.simulation.world import World
 
@@ -144,6 +147,24 @@ async def test_after_a_give_up_no_seal_omits_a_node_that_is_cut_off():
 
 
 @simulated
+async def test_a_node_that_only_a_lost_step_knew_is_named_and_owes_a_receipt_for_one_lease():
+    world = await running(lease_us=20 * SECOND_US, run_s=5)
+    newcomer = world.node("b")
+    await world.until("it has a grant", lambda: newcomer.grants, 5, 0.01)
+    world.network.cut((newcomer.place,), ("s",))
+    await lose_the_ends(world, "b")
+    await asyncio.sleep(8)
+    pause = await world.users.pause("alpha")
+    await asyncio.sleep(4)
+    assert await unconfirmed(world, "alpha", pause) == [FORGOTTEN]
+    await asyncio.sleep(20)
+    assert await unconfirmed(world, "alpha", pause) == []
+    after_gap, seals = world.records()[0].gaps_in("b")[-1][1], await read_seals(world)
+    named = [[span.node for span in seals["b", after_gap + later].missing] for later in (0, 22)]
+    assert named == [[FORGOTTEN], []]
+
+
+@simulated
 async def test_a_server_that_runs_through_a_rollback_of_the_metadata_drops_the_lost_history():
     world = await running()
     metadata = world.install.metadata
@@ -155,11 +176,6 @@ async def test_a_server_that_runs_through_a_rollback_of_the_metadata_drops_the_l
     assert "lost" not in world.install.machines["s1"].server.core.catalog.records
 
 
-def still_open(reason, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
-@still_open("It takes only absence or wrong bytes for a loss.", UnavailableError)
 @simulated
 async def test_a_segment_that_is_listed_and_cannot_be_served_can_be_given_up():
     async def read(holder, pack, offset, size):
@@ -174,7 +190,55 @@ async def test_a_segment_that_is_listed_and_cannot_be_served_can_be_given_up():
     )
     read_sound, packs._read = packs._read, read
     found = await on_server(world, lambda server: give_up_in(Operator(server), packs, False, "me"))
-    assert found.packs == [lost.pack]
+    assert found.packs == found.unserved == [lost.pack]
+
+
+@simulated
+async def test_a_store_that_serves_nothing_has_lost_nothing():
+    async def read(*_):
+        raise UnavailableError("the store is down")
+
+    world = await running(blocks=6, run_s=10)
+    packs = packs_of(world.install)
+    packs._read = read
+    with pytest.raises(UnavailableError, match="nor can other packs"):
+        await on_server(world, lambda server: give_up_in(Operator(server), packs, True, "me"))
+
+
+@simulated
+async def test_a_rebuild_misses_all_the_packs_of_a_short_last_start():
+    world = await running(run_s=5)
+    (machine,) = world.install.machines.values()
+    await servers_die(world)
+    earlier = set(machine.disk.durable)
+    await restart(world)
+    equip(machine)
+    await asyncio.sleep(6)
+    stop(world)
+    keep_files(world, lambda name: name in earlier or not is_name(name))
+    await start_empty(world)
+    with pytest.raises(InputError, match="no server has all of"):
+        await rebuild(world)
+
+
+@simulated
+async def test_a_rebuild_misses_a_step_whose_seals_have_no_receipt_yet():
+    def last_link():
+        return decode_head(world.install.metadata.entries[HEADS + "b"].value).reports
+
+    world = await running(run_s=8)
+    link = last_link()
+    await world.until("a seal is published", lambda: last_link() != link, 5, 0.001)
+    stop(world)
+    spoil(world, [tail_of(world, "b")])
+    keep_files(world, is_name)
+    await start_empty(world)
+    with pytest.raises(InputError, match="b may have published seals in a step that is lost"):
+        await rebuild(world)
+
+
+def still_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @still_open("Retention reads every log before anything expires.")

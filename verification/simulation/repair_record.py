@@ -1,6 +1,6 @@
 """What readers, nodes and the operator were told, and what must be true of it after each repair.
 
-1. `seals`: a published seal stays, unless its block is named as lost, or went with a run that an older copy lacks.
+1. `seals`: a published seal stays, unless its block is named as lost, or an older copy lacks its run.
 2. `losses`: a block is named as lost only by a command that said so, or at the operator's word.
 3. `rows`: a seal has every request that was stamped for its block, but for those of the nodes that it names.
 4. `stops`: a halt, a pause and a revocation hold, unless the operator restored a backup from before them. No
@@ -115,6 +115,14 @@ class RepairRecord:
             for span in record.lost_in(cluster)
             for block in range(*span)
         }
+        self._lost |= {  # `resume` says from which block a restored run goes on.
+            (name, cluster, block)
+            for name, record in records.items()
+            for gap in record.gaps
+            for cluster, first in gap.first_blocks.items()
+            for block in range(first, gap.end_block)
+            if gap.cause == "restore"
+        }
         if not self._accepts_loss and (unsaid := named - self._lost):
             self._fail("losses", f"no command said that {min(unsaid)} and {len(unsaid) - 1} more are lost")
         for place in sorted(self._published.keys() - seals.keys()):
@@ -137,9 +145,14 @@ class RepairRecord:
         since_us = true_us()
         await asyncio.sleep(30)
         await self.check()
-        seals, serving = await self.read(), {node.client.cluster for node in self._world.nodes if node.serving}
+        seals, serving = (
+            await self.read(),
+            {node.client.cluster for node in self._world.nodes if node.serving},
+        )
         for record in (each for each in self._records().values() if each.halted_us is None):
-            later = (s for s in seals.values() if s.plan.experiment == record.name and s.plan.start_us > since_us)
+            later = (
+                s for s in seals.values() if s.plan.experiment == record.name and s.plan.start_us > since_us
+            )
             if stuck := serving - {seal.cluster for seal in later if sum(seal.confirmed)}:
                 self._fail("progress", f"{record.name} counts nothing more in {min(stuck)}")
 
@@ -185,11 +198,17 @@ class RepairRecord:
         expiry = policy_in(await server.meta.transact(read=[RETENTION])).expiry
         for name, cluster in sorted({place[:2] for place in seals}):
             _, heads = await read_cluster_heads(server.meta, cluster)
-            digests = {place[2]: seal.digest() for place, seal in seals.items() if place[:2] == (name, cluster)}
-            scan = Scan("audit", self._records()[name], cluster, heads.pop(""), 0, digests, {}, expiry, (), heads)
+            digests = {
+                place[2]: seal.digest() for place, seal in seals.items() if place[:2] == (name, cluster)
+            }
+            scan = Scan(
+                "audit", self._records()[name], cluster, heads.pop(""), 0, digests, {}, expiry, (), heads
+            )
             async for event in audit(server.store, scan):
                 for each in event.problems if isinstance(event, Audited) else ():
-                    self._fail("agreement", f"`audit` of {name} in {cluster}, block {each.block}: {each.problem}")
+                    self._fail(
+                        "agreement", f"`audit` of {name} in {cluster}, block {each.block}: {each.problem}"
+                    )
 
     def _records(self) -> dict[str, ExperimentRecord]:
         return {record.name: record for record in self._world.records()}

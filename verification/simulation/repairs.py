@@ -1,7 +1,7 @@
 """Seeded sequences of backups, restores, rebuilds, give-ups and rollbacks, as the runbook has them.
 
-Between them, nodes join, close and are cut off, disks are damaged, and the operator halts, pauses and revokes.
-Commands are interrupted and run again. `repair_record` judges the install after each repair.
+Between them, nodes join, close and are cut off, disks are damaged, and the operator halts, pauses and
+revokes. Commands are interrupted and run again. `repair_record` judges the install after each repair.
 """
 
 import asyncio
@@ -195,7 +195,9 @@ class Repairs:
             restored_us=0,
             revision=ranked(stored.revision, restoration_in(stored), rollback_in(stored)),
             at_us=backup.at_us,
-            entries={key: each.value for key, each in stored.entries.items() if key not in (RESTORE, "rollback")},
+            entries={
+                key: each.value for key, each in stored.entries.items() if key not in (RESTORE, "rollback")
+            },
         )
 
         async def restore() -> None:
@@ -216,7 +218,10 @@ class Repairs:
         snapshot, metadata = self._random.choice(self._snapshots), self._install.metadata
         await self._servers_die()
         self._put_back(snapshot.disks)
-        metadata.entries, metadata.revision = dict[str, Entry](snapshot.metadata.entries), snapshot.metadata.revision
+        metadata.entries, metadata.revision = (
+            dict[str, Entry](snapshot.metadata.entries),
+            snapshot.metadata.revision,
+        )
         await self._servers_start()
         self._went_back_to(snapshot)
         self.record.rolled_back(snapshot.at_us)
@@ -241,7 +246,10 @@ class Repairs:
 
     def _damage(self) -> None:
         """Every copy of a log's last step, or of some whole packs."""
-        disks, heads = [each.disk for each in self._install.machines.values()], self._install.metadata.read(HEADS)
+        disks, heads = (
+            [each.disk for each in self._install.machines.values()],
+            self._install.metadata.read(HEADS),
+        )
         if self._random.random() < 0.5 and heads:
             ref = decode_head(self._random.choice(list(heads.values())).value).tail
             for disk in (disk for disk in disks if ref and disk.holds(ref)):
@@ -250,7 +258,9 @@ class Repairs:
             return
         names = sorted({name for disk in disks for name in disk.durable if name.startswith("raw")})
         gone = self._random.sample(names, max(1, len(names) // 5))
-        self._put_back([{name: file for name, file in disk.durable.items() if name not in gone} for disk in disks])
+        self._put_back(
+            [{name: file for name, file in disk.durable.items() if name not in gone} for disk in disks]
+        )
 
     def _put_back(self, disks: list[dict[str, bytearray]]) -> None:
         for machine, files in zip(self._install.machines.values(), disks, strict=True):

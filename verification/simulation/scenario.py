@@ -95,7 +95,10 @@ async def _run_repairs(seed: int, trace: bool) -> Result:
         failures["crash"] = ["".join(traceback.format_exception(error)) for error in errors]
         errors.clear()
     evidence.counts["seconds"] = (true_us() - EPOCH_US) // SECOND_US
-    evidence.counts["measurements.recorded"], evidence.counts["seals"] = len(evidence.requests), len(evidence.seen)
+    evidence.counts["measurements.recorded"], evidence.counts["seals"] = (
+        len(evidence.requests),
+        len(evidence.seen),
+    )
     notes = [f"{(at_us - EPOCH_US) / SECOND_US:9.3f} {text}" for at_us, text in evidence.trace if trace]
     return Result(seed, dict(failures), evidence.counts, "", notes)
 

@@ -8,10 +8,12 @@ from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from typing import TypeVar
 
 from switchback.backup.folder import frame_of
 from switchback.backup.target import Target, insist, timed
+from switchback.errors import UnavailableError
 from switchback.log.parts import get_whole, parts_in
 from switchback.log.reach import LostLinkError
 from switchback.segments import pack as packs
@@ -23,6 +25,7 @@ from switchback.spans import Spans, minus, union
 T = TypeVar("T")
 PACKS_AT_ONCE = 8
 _LIST_AGAIN_S = 0.2
+_OTHERS_TRIED = 3
 
 
 class AllPacks(ABC):
@@ -35,6 +38,8 @@ class AllPacks(ABC):
         """Those that were asked for."""
         self.damaged: dict[str, Spans] = {}
         """Of the packs that `wholes` has read through: what was stored once, and has no good copy now."""
+        self.unserved: set[tuple[str, str, int, int]] = set()
+        """The holder, pack, offset and size of what is listed, and cannot be read though other packs can."""
         self._once_good: dict[str, Spans] = {}
         """What a holder has found damaged."""
         self._writer = writer
@@ -74,7 +79,7 @@ class AllPacks(ABC):
         if ref.pack in self._own:
             return await insist(lambda: self._writer.get(ref))
         for holder in self.holders(ref):
-            if packs.matches(ref, segment := await self._read(holder, ref.pack, ref.offset, ref.size)):
+            if packs.matches(ref, segment := await self._served(holder, ref.pack, ref.offset, ref.size)):
                 return segment
         self.lost.add(ref)
         raise LostLinkError(f"no server has {ref.pack} at offset {ref.offset:,}")
@@ -85,13 +90,38 @@ class AllPacks(ABC):
         held = dict(self.held[pack])
         for holder, good in held.items():
             for span in minus(good, seen):
-                async for window in packs.walk(pack, span, partial(self._read, holder, pack)):
+                async for window in packs.walk(pack, span, partial(self._served, holder, pack)):
                     seen = union(seen, window.good)
                     for ref, segment in _frames_in(pack, window):
                         with suppress(LostLinkError):
                             yield ref, await get_whole(self, ref) if parts_in(segment) else segment
         if damaged := minus(union(self._once_good.get(pack, ()), *held.values()), seen):
             self.damaged[pack] = damaged
+
+    async def _served(self, holder: str, pack: str, offset: int, size: int) -> bytes:
+        """Nothing, if the holder fails to serve those bytes both before and after it has served others."""
+        if (place := (holder, pack, offset, size)) in self.unserved:
+            return b""
+        with suppress(UnavailableError):
+            return await self._read(*place)
+        await self._check_serves(holder, pack)
+        with suppress(UnavailableError):
+            return await self._read(*place)
+        await self._check_serves(holder, pack)
+        self.unserved.add(place)
+        return b""
+
+    async def _check_serves(self, holder: str, but: str) -> None:
+        failed = {but, *(pack for _, pack, _, _ in self.unserved)}
+        others = (pack for pack, its in self.held.items() if its.get(holder) and pack not in failed)
+        failure = UnavailableError(f"{but} cannot be read")
+        for pack in list(islice(others, _OTHERS_TRIED)):
+            try:
+                await self._read(holder, pack, self.held[pack][holder][0][0], packs.HEADER.size)
+                return
+            except UnavailableError as error:
+                failure = UnavailableError(f"{but} cannot be read, and nor can other packs: {error}")
+        raise failure
 
 
 def _frames_in(pack: str, window: packs.Window) -> Iterator[tuple[Ref, bytes]]:

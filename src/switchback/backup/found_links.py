@@ -4,6 +4,8 @@
    the log went on, and its last steps are lost.
 2. The packs also keep what was given up: another history, what a rollback lost, and chains that `give-up`
    has stored anew. So a seal counts only if its experiment has that block, and has not lost it.
+3. A link with seals is stored after its step, and its receipt a moment after they are published. So if such a
+   link is later than its log's end, and no step names it, that step is lost, and may have been committed.
 """
 
 import sqlite3
@@ -15,7 +17,7 @@ import msgspec
 from switchback.backup.all_packs import AllPacks
 from switchback.errors import FormatError
 from switchback.ledger.seal import Seal
-from switchback.log.chain import read_reports
+from switchback.log.chain import read_reports, short_digest
 from switchback.log.reach import LostLinkError
 from switchback.log.reports import Link
 from switchback.schedule.versions import ExperimentRecord
@@ -32,6 +34,7 @@ class FoundLinks:
     def __init__(self, database: sqlite3.Connection) -> None:
         self._database = database
         database.execute("CREATE TABLE links (ref, previous, cluster, at_us)")
+        database.execute("CREATE TABLE named (digest PRIMARY KEY)")
 
     def add(self, ref: Ref, segment: bytes) -> Ref | None:
         """If it is a link or a receipt, return the link that it follows."""
@@ -43,6 +46,10 @@ class FoundLinks:
             return link.previous
         return None
 
+    def note_named(self, digest: bytes) -> None:
+        """By a step that is left."""
+        self._database.execute("INSERT OR IGNORE INTO named VALUES (?)", [digest])
+
     def index(self) -> None:
         """Once all have been added."""
         for number, columns in enumerate(["ref", "previous", "cluster, at_us"]):
@@ -52,6 +59,15 @@ class FoundLinks:
         """Whether a link that follows that one was committed after that time."""
         query = f"SELECT 1 FROM links WHERE previous = ? AND at_us > ? AND {_IS_FOLLOWED}"
         return self._database.execute(query, [_key(end), since_us]).fetchone() is not None
+
+    def lacks_a_step(self, cluster: str, since_us: int) -> bool:
+        """Rule 3."""
+        query = f"SELECT ref FROM links WHERE cluster = ? AND at_us > ? AND NOT {_IS_FOLLOWED}"
+        for (key,) in self._database.execute(query, [cluster, since_us]):
+            digest = short_digest(msgspec.msgpack.decode(key, type=Ref))
+            if not self._database.execute("SELECT 1 FROM named WHERE digest = ?", [digest]).fetchone():
+                return True
+        return False
 
     async def seals_past(
         self, packs: AllPacks, cluster: str, end: Ref | None, records: Mapping[str, ExperimentRecord]

@@ -92,6 +92,8 @@ class GivenUp(msgspec.Struct):
     segments: dict[str, int] = {}
     """How many, by cluster."""
     packs: list[str] = []
+    unserved: list[str] = []
+    """Those of them that a store lists, and fails to serve."""
     blocks: list[LostBlocks] = []
 
 
@@ -127,6 +129,7 @@ async def give_up_in(target: Servers, packs: AllPacks, force: bool, by: str) -> 
         for shard, refs in found.items():
             given_up.segments[cluster_of(shard)] = given_up.segments.get(cluster_of(shard), 0) + len(refs)
             given_up.packs = sorted({*given_up.packs, *(ref.pack for ref in refs)})
+        given_up.unserved = sorted({pack for _, pack, _, _ in packs.unserved} & {*given_up.packs})
         if not force:
             return given_up
         records = {record.name: record for record in histories_of(snapshot)}

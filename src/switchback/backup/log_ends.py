@@ -219,6 +219,7 @@ class LogEnds(contextlib.AbstractContextManager["LogEnds"]):
             self.unnoted_us[cluster] = max(at_us, self.unnoted_us.get(cluster, 0))
             return
         self.last_revision_of_any = max(self.last_revision_of_any, note.claim)
+        self.links.note_named(note.reports)
         if not self._is_current(step):
             return
         self.last_revision = max(self.last_revision, note.claim)

@@ -6,7 +6,7 @@ that only at the operator's word. Without that, any of these doubts makes it ref
 
 1. Disks are empty that could have had an acknowledged step's only copies.
 2. A log cannot be replayed to its end.
-3. A published seal or a receipt lies past a log's end. Such seals are kept.
+3. A seal or a receipt lies past a log's end. Seals that are known to have been published are kept.
 4. A pack has lost bytes, and no server has copied all the metadata since it knew of that.
 5. A log rests on a version of an experiment that no copy has.
 
@@ -319,6 +319,8 @@ class _Logs:
         since_us = max(self._ends.copy.copied_us(HEADS + shard), self._opening.at_us, self._rollback.at_us)
         if self._ends.links.goes_on(head.reports, since_us):
             self.doubts.add(f"{cluster} has committed reports past the end of its log")
+        if start == FIRST and self._ends.links.lacks_a_step(cluster, max(since_us, state.at_us)):
+            self.doubts.add(f"{cluster} may have published seals in a step that is lost")
         self._note_plans(state.unsealed())
         self.end_us = max(self.end_us, state.at_us)
         for ref in refs_in(head):

@@ -43,17 +43,23 @@ async def load(
     """Failing that, it goes on from its checkpoint or from nothing. Its reports still say what is sealed."""
     with suppress(LostLinkError):
         log = LogWriter(shard, head, 0)
-        return log, await log.load(store)
+        return log, _in_range(await log.load(store), shard, shards)
     try:
         log = LogWriter(shard, replace(head, tail=None), 0)
         ledger = await log.load(store)
     except LostLinkError:
         log = await _longest(store, shard, head)
         ledger = Ledger.empty(log.cluster)
-    start, starts = start_of(shard), (start_of(each) for each in shards if cluster_of(each) == log.cluster)
-    ledger.state.start, ledger.state.end = start, min((each for each in starts if each > start), default=END)
     await catch_up(store, ledger, head.reports)
-    return log, ledger
+    return log, _in_range(ledger, shard, shards)
+
+
+def _in_range(ledger: Ledger, shard: str, shards: Collection[str]) -> Ledger:
+    """Its split may be lost while the new shard is left, or the reverse. Seals would then skip a shard."""
+    start, state = start_of(shard), ledger.state
+    starts = (start_of(each) for each in shards if cluster_of(each) == state.cluster)
+    state.start, state.end = start, min((each for each in starts if each > start), default=END)
+    return ledger
 
 
 async def catch_up(store: SegmentStore, ledger: Ledger, ref: Ref | None) -> None:

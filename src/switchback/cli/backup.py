@@ -141,6 +141,9 @@ def give_up_lost(folder: Path, force: bool, as_json: bool) -> None:
     else:
         say(f"{'Gave up' if force else 'No server has'} these segments, of {listed(found.packs)}:")
         print_table(("CLUSTER", "SEGMENTS"), sorted(found.segments.items()))
+        if found.unserved:
+            advice = "" if force else " If a part of it is only down, bring that back instead."
+            say(f"The store lists {listed(found.unserved)}, but fails to serve those bytes.{advice}")
         if found.blocks:
             say("\nThese blocks are lost:")
             print_table(

@@ -60,7 +60,8 @@ class Repair:
         self._live = live
         self._unwritable: dict[str, tuple[float, float]] = {}
         """By pack whose file could not be written: when to try again, and the pause before that."""
-        self._scrub_due_s = self._relist_due_s = self._save_due_s = self._reread_due_s = -math.inf
+        self._scrub_due_s = self._relist_due_s = self._saved_s = self._reread_due_s = -math.inf
+        self._saved_packs = 0
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -224,8 +225,10 @@ class Repair:
         if _now_s() >= self._relist_due_s:
             await local.relist()
             self._relist_due_s = _now_s() + len(local.copies) * RELIST_S_PER_PACK
-        if _now_s() >= self._save_due_s:
-            self._save_due_s = _now_s() + max(MIN_SAVE_S, len(local.copies) * SAVE_S_PER_PACK)
+        # Until the index lists a new pack, nothing would show a rebuild that its file has been deleted.
+        least_s = 0 if len(local.copies) > self._saved_packs else MIN_SAVE_S
+        if _now_s() >= self._saved_s + max(least_s, len(local.copies) * SAVE_S_PER_PACK):
+            self._saved_s, self._saved_packs = _now_s(), len(local.copies)
             await local.save()
         await (local.measure() if local.writable else local.probe("raw"))
 

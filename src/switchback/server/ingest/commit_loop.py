@@ -266,10 +266,12 @@ class CommitLoop:
             for lane in step.shard.lanes(draft)
         ]
         receipts, self._receipts = self._receipts, []
-        raw, kept = await asyncio.gather(
-            self._put(kind, [draft.raw for draft in drafts], groups),
-            self._put("kept", [receipts, *(draft.kept for draft in drafts)]),
-        )
+        put_raw = partial(self._put, kind, [draft.raw for draft in drafts], groups)
+        put_kept = partial(self._put, "kept", [receipts, *(draft.kept for draft in drafts)])
+        if any(draft.has_seals for draft in drafts):  # Seals with no step then prove a loss to a rebuild.
+            kept = None if (raw := await put_raw()) is None else await put_kept()
+        else:
+            raw, kept = await asyncio.gather(put_raw(), put_kept())
         self._health.store_ended(stored=raw is not None and kept is not None)
         if raw is None or kept is None:
             self._full = True
