@@ -5,8 +5,9 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
-from switchback.api.credentials import token_hash
+from switchback.api.credentials import DEFAULT_GRACE_US, token_hash
 from switchback.backup.give_up import give_up_in
 from switchback.backup.rosters import FORGOTTEN
 from switchback.clock import SECOND_US
@@ -25,6 +26,7 @@ from switchback.segments.pack import is_name
 from switchback.server.catalog import copies
 from switchback.server.catalog.catalog import CREDENTIALS
 from switchback.server.catalog.credentials import Credential
+from switchback.server.catalog.endings import lost_endings, sketch_of
 from switchback.server.catalog.restore_state import ROLLBACK, Rollback
 from switchback.server.placement.homes import HOMES
 from switchback.wire.limits import MAX_EXPERIMENTS
@@ -265,20 +267,33 @@ async def test_other_regions_packs_expire_while_a_home_is_down():
     assert expired_before() > before
 
 
-@still_open("A witness shows only that there was a rollback, and not what it undid.")
+@pytest.mark.parametrize(
+    "others", [0, pytest.param(1, marks=still_open("A witness's sketch has a token that the disks lack."))]
+)
 @simulated
-async def test_a_token_stays_revoked_after_a_rollback_that_a_node_shows():
+async def test_a_token_stays_revoked_after_a_rollback_that_a_node_shows(others):
     world, leaked = await running(), Credential(sha256=token_hash("leaked"), role="reader")
     catalog = world.install.machines["s1"].server.core.catalog
     await on_server(world, lambda _: catalog.change_credentials(lambda _: [leaked]))
     old = snapshot(world)
     await on_server(world, lambda _: catalog.change_credentials(lambda _: catalog.access.revoke(leaked.id)))
+    passing = [Credential(sha256=token_hash("passing"), role="reader", revoked=True)] * others
+    await on_server(world, lambda _: catalog.change_credentials(lambda _: passing))
     await asyncio.sleep(8)
     await servers_die(world)
     put_back(world, old)
     await restart(world)
     await world.until("a node shows it", lambda: world.install.metadata.read(ROLLBACK), 30)
     assert not works(world, CREDENTIALS + leaked.id)
+
+
+def test_a_sketch_tells_a_few_lost_endings_from_earlier_ones():
+    old = [Credential(sha256=token_hash(str(n)), role="admin", revoked=n < 5) for n in range(30)]
+    ended = [replace(old[7], revoked=True), replace(old[9], revoked=True), replace(old[20], expires_us=1)]
+    later = {each.id: each for each in (*old, *ended)}.values()
+    found = lost_endings(old, sketch_of(later), T0)
+    assert found == [*ended[:2], replace(old[20], expires_us=T0 + DEFAULT_GRACE_US)]
+    assert lost_endings(old, sketch_of(old), T0) == []
 
 
 @still_open("Seats are dealt before servers that take their zones from their machines have told them.")

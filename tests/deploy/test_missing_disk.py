@@ -184,7 +184,6 @@ def test_an_emptied_install_refuses_a_first_token_that_was_rotated(install, cli,
         assert not is_empty(install) and Client(second).call("GET", "/v1/status", token=second.reader_token)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Running nodes need it to come back.")
 def test_an_emptied_install_refuses_a_first_node_token_that_was_rotated(install, cli, container):
     token = install.config.node_token
 

@@ -19,7 +19,8 @@ from switchback.api.credentials import (
 )
 from switchback.cli.client import Client, segment
 from switchback.cli.output import json_option, note, print_json, print_table, say
-from switchback.config import ClientConfig
+from switchback.config import CONFIG_VARIABLE, ClientConfig
+from switchback.deploy.initializing import note_ended
 from switchback.errors import InputError, UnavailableError
 from switchback.schedule.durations import format_duration, format_second, parse_duration_us
 
@@ -111,6 +112,7 @@ def rotate(credential_id: str, grace: str, out: Path | None, as_json: bool) -> N
             except InputError:
                 raise refusal from None
     _hand_over(both["new"], token, out, as_json)
+    _note_ended(credential_id)
     note(f"The old one, {credential_id}, is {_state(both['old'])}. Replace its token wherever it is used.")
 
 
@@ -124,6 +126,14 @@ def revoke(credential_id: str, as_json: bool) -> None:
         print_json(revoked)
     else:
         say(f"Revoked the {revoked.role} credential {revoked.id}.")
+    _note_ended(revoked.id)
+
+
+def _note_ended(credential_id: str) -> None:
+    try:
+        note_ended(Path(os.environ[CONFIG_VARIABLE]).resolve().parent, credential_id)
+    except (OSError, InputError) as error:
+        note(f"The install's folder could not note this for a later `init`: {error}")
 
 
 def _id(token: str) -> str:

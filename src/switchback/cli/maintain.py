@@ -81,11 +81,13 @@ def init(folder: Path | None) -> None:
             f"{install.folder} has no install.toml. Name the install's folder: `switchback init DIR`."
         )
     ask = partial(client.call, "POST", INIT_PATH, type=Initialized, token=install.manifest().server_token)
-    has_new_tokens = initialize(install.folder, (install.config_path, install.folder / FORWARDED_CONFIG), ask)
+    roles = initialize(install.folder, (install.config_path, install.folder / FORWARDED_CONFIG), ask)
     say("The install is initialized.")
-    if has_new_tokens:
-        say(f"Its admin and reader tokens are new, and are in {clean(install.config_path)}.")
-        say("The first node token works. If you had revoked that, do so again.")
+    if roles:
+        whose = f"{', '.join(roles[:-1])} and {roles[-1]}"
+        say(f"Its {whose} tokens are new, and are in {clean(install.config_path)}.")
+    if roles and "node" not in roles:
+        say("The first node token works. If you revoked that from another folder, do so again.")
 
 
 @click.command()

@@ -52,6 +52,7 @@ from switchback.server.catalog.credentials import (
     first_credentials,
 )
 from switchback.server.catalog.edition import Edit, Edition
+from switchback.server.catalog.endings import lost_endings
 from switchback.server.catalog.new_history import Evidence, beginning
 from switchback.server.catalog.restore_state import (
     CATALOG,
@@ -464,10 +465,12 @@ class Catalog:
             )
         return await self._write(decide)
 
-    async def note_rollback(self, known: Rollback, witness: str, answered_us: int, granted: int = 0) -> None:
+    async def note_rollback(
+        self, known: Rollback, witness: str, answered_us: int, granted: int = 0, sketch: int | None = None
+    ) -> None:
         """Halt every experiment, and then write the key `rollback`, unless it has changed from `known`.
 
-        `granted` is the revision of the witness's last grant.
+        `granted` is the revision of the witness's last grant, and `sketch` is from its last Ack.
         """
         await self.refresh()  # So each halt finds its horizon where the lost history may have had it.
         while self.rollback.revisions_before == known.revisions_before:
@@ -486,7 +489,17 @@ class Catalog:
             )
             act = audit_trail.Act(now_us, "switchback", "rollback", "", f"{ROLLED_BACK}, as {witness} showed")
             put = rollback_puts(beginning("rollback", evidence).rollback)
-            await self._write_whole(put | audit_trail.puts("install", [act]))
+            ended = (
+                [] if sketch is None else lost_endings(self.access.credentials.values(), sketch, answered_us)
+            )
+            acts = [
+                act,
+                *(
+                    audit_trail.Act(now_us, "switchback", "credentials", each.id, f"ended {each.name} again")
+                    for each in ended
+                ),
+            ]
+            await self._write_whole(put | _credential_puts(ended) | audit_trail.puts("install", acts))
 
     async def lose_to_rollback(self, name: str, first_blocks: Mapping[str, int], until_us: int) -> None:
         """Until the note of the rollback means to the run's end, since nothing dates the lost history's."""

@@ -23,6 +23,7 @@ from switchback.api.credentials import (
 )
 from switchback.clock import SECOND_US, Interval
 from switchback.errors import FormatError, InputError, NotFoundError
+from switchback.server.catalog.endings import sketch_of
 from switchback.server.catalog.scope import WHOLE, Scope
 from switchback.wire.caller_keys import caller_key
 from switchback.wire.messages import Hello
@@ -141,6 +142,15 @@ def first_credentials(first_tokens: Mapping[str, str], now_us: int) -> list[Cred
         ) from error
 
 
+def issued_by_init(tokens: Mapping[Role, str], now_us: int) -> list[Credential]:
+    return [
+        Credential(
+            sha256=sha256, role=role, clusters=("*",) * (role == "node"), label="init", created_us=now_us
+        )
+        for role, sha256 in tokens.items()
+    ]
+
+
 class Access:
     """The credentials as of the catalog's last read. A change only returns what to store."""
 
@@ -148,6 +158,8 @@ class Access:
         self._now = now
         self.credentials: dict[str, Credential] = {}
         """By id."""
+        self.sketch = 0
+        """Of those that have ended: see `endings`."""
         self.admits_nodes = True
         self._denials: dict[str, Denial] = {}
         """By stream, oldest first."""
@@ -156,7 +168,7 @@ class Access:
 
     def load(self, credentials: Iterable[Credential]) -> None:
         if (loaded := {credential.id: credential for credential in credentials}) != self.credentials:
-            self._callers = {}
+            self._callers, self.sketch = {}, sketch_of(loaded.values())
         self.credentials = loaded
 
     def caller_keys(self, cluster: str) -> tuple[bytes, ...]:
@@ -237,11 +249,13 @@ class Access:
         first = (each for each in self.credentials.values() if each.role in tokens)
         return [
             *(msgspec.structs.replace(each, revoked=True) for each in first),
-            *(
-                Credential(sha256=sha256, role=role, label="init", created_us=now_us)
-                for role, sha256 in tokens.items()
-            ),
+            *issued_by_init(tokens, now_us),
         ]
+
+    @property
+    def lacks_admin(self) -> bool:
+        """A rollback can end the last one, whose successor only the lost history had."""
+        return not any(each.runs_install and each.lasting for each in self.credentials.values())
 
     def revoke(self, credential_id: str) -> list[Credential]:
         old = self.find(credential_id)

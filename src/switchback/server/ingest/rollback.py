@@ -18,6 +18,7 @@
 import logging
 import secrets
 from collections.abc import Iterator
+from functools import partial
 
 import msgspec
 from blake3 import blake3
@@ -29,12 +30,16 @@ from switchback.ledger.ledger import Ledger
 from switchback.ledger.shards import FIRST
 from switchback.log.chain import LogWriter, decode_head
 from switchback.server.catalog.catalog import ROLLED_BACK, Catalog
+from switchback.server.catalog.endings import SKETCH_BYTES
 from switchback.server.ingest.errands import Errand, ErrandList, Stores
 from switchback.wire.messages import Hello
 
 _PROOF_BYTES = 8
 _signed = msgspec.msgpack.Decoder(tuple[int, int])
-"""A signature begins with the Ack's time, and the `revisions_before` of the last rollback that was known."""
+"""A signature has the Ack's time, the `revisions_before` of the last rollback that was known, a sketch of the
+credentials that have ended, and the proof. That of 0.8.0 has no sketch."""
+_WITH_SKETCH = b"sketch"
+"""It is in the proof, so a server of 0.8.0 takes such a signature for none."""
 
 log = logging.getLogger(__name__)
 
@@ -67,7 +72,10 @@ class RollbackCheck:
 
     def sign(self, hello: Hello, next_seq: int) -> bytes:
         said = msgspec.msgpack.encode((self._ledger.state.at_us, self._catalog.rollback.revisions_before))
-        return said + self._proof(hello, next_seq, self._catalog.restoration.install_epoch, said)
+        said += self._catalog.access.sketch.to_bytes(SKETCH_BYTES)
+        return said + self._proof(
+            hello, next_seq, self._catalog.restoration.install_epoch, _WITH_SKETCH + said
+        )
 
     def holds_seals(self, blind_us: float) -> bool:
         return self._is_noting or self._loses_blocks() or self._waits_for_a_node(blind_us)
@@ -80,17 +88,18 @@ class RollbackCheck:
         ack = f"{hello.stream} {hello.role} {next_seq} {install_epoch} {hello.cluster} "
         return blake3(ack.encode() + said, key=self._key).digest(_PROOF_BYTES)
 
-    def _signed_us(self, hello: Hello) -> int:
-        """When its last Ack was given. 0 unless it can prove that, or if a known rollback came since."""
+    def _signed(self, hello: Hello) -> tuple[int, int | None]:
+        """Its last Ack's time and sketch. 0 unless it can prove them, or if a known rollback came since."""
         answered = hello.answered
         assert answered
         said, proof = answered.signature[:-_PROOF_BYTES], answered.signature[-_PROOF_BYTES:]
-        if not secrets.compare_digest(
-            proof, self._proof(hello, answered.next_seq, answered.install_epoch, said)
-        ):
-            return 0
+        proof_of, sketch = partial(self._proof, hello, answered.next_seq, answered.install_epoch), None
+        if secrets.compare_digest(proof, proof_of(_WITH_SKETCH + said)):
+            said, sketch = said[:-SKETCH_BYTES], int.from_bytes(said[-SKETCH_BYTES:])
+        elif not secrets.compare_digest(proof, proof_of(said)):
+            return 0, None
         at_us, revisions_before = _signed.decode(said)
-        return at_us if revisions_before >= self._catalog.rollback.revisions_before else 0
+        return (at_us, sketch) if revisions_before >= self._catalog.rollback.revisions_before else (0, None)
 
     def _shows_rollback(self, hello: Hello, next_seq: int) -> bool:
         answered, catalog = hello.answered, self._catalog
@@ -102,18 +111,18 @@ class RollbackCheck:
         # The key changes with the servers' token, so a signature is asked for only where it must be.
         if (credential := catalog.access.identify(hello.token)) and credential.scope.is_whole:
             return True
-        return self._signed_us(hello) > 0
+        return self._signed(hello)[0] > 0
 
     def _note(self, hello: Hello) -> None:
         known, witness = self._catalog.rollback, f"{hello.node} of {hello.cluster}"
-        answered_us, granted = self._signed_us(hello), hello.answered.revision if hello.answered else 0
+        (answered_us, sketch), granted = self._signed(hello), hello.answered.revision if hello.answered else 0
 
         async def work(stores: Stores) -> bool:
             head = (await stores.meta.transact(read=[self._log.key])).entries.get(self._log.key)
             if head and decode_head(head.value).epoch > self._log.head.epoch:
                 raise UnavailableError("another owner has claimed its log")
             log.error("%s, as %s shows, so every experiment ends", ROLLED_BACK, witness)
-            await self._catalog.note_rollback(known, witness, answered_us, granted)
+            await self._catalog.note_rollback(known, witness, answered_us, granted, sketch)
             return True
 
         self._witnesses.add(hello.stream)

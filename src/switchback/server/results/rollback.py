@@ -17,6 +17,6 @@ def of_rollback(catalog: Catalog) -> Iterator[Concern]:
             "install",
             f"At {format_second(at_us)} a node showed that {ROLLED_BACK}. All that followed those disks is "
             "lost, so every experiment was halted, and its unsealed blocks are lost. A node that has not "
-            "reconnected may run treatment for one lease more. Revoke again any credential that was revoked "
-            "since, and keep the last backup, which may be newer.",
+            "reconnected may run treatment for one lease more. Check that `switchback credentials list` has "
+            "every revocation, and keep the last backup, which may be newer.",
         )
