@@ -186,6 +186,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Going on after blocks are lost](lost-blocks.md)
 - [Rebuilding an install from its packs](rebuild.md)
 - [What a rebuild must prove](what-a-rebuild-proves.md)
+- [One beginning for four repairs](one-beginning.md)
 - [A server tracks only its own packs](own-packs.md)
 
 ### Results and interfaces

@@ -8,8 +8,8 @@ it could not read did not matter, or that the time was past every revision.
 
 ## Decision
 
-The packs are searched for evidence (`backup/found_copies.py`, `found_links.py` and `log_ends.py`). One pure module, `backup/new_history.py`, chooses the history and works out
-the revisions and the horizons. Evidence of a hole or a conflict is a doubt, and any doubt makes the command refuse. A restore, `give-up` and a rollback still have arithmetic of their own.
+The packs are searched for evidence (`backup/found_copies.py`, `found_links.py` and `log_ends.py`). `backup/histories.py` chooses the history, and [one function](one-beginning.md) works out
+the revisions and the horizons. Evidence of a hole or a conflict is a doubt, and any doubt makes the command refuse.
 
 ## Missing a copy of the metadata
 

@@ -73,6 +73,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A damaged leader and its copy outvoted the last sound member](damaged-leader-outvotes-the-sound-member.md)
 - [One bad byte in a lost block stopped the whole export](damaged-lost-block-stops-export.md)
 - [An etcd member with a damaged key served stale entries, and confirmed refused commits](damaged-member-confirms-refused-commits.md)
+- [After a rollback of over a day, published blocks were sealed again](day-old-rollback-seals-again.md)
 - [`status` said that a node which died on treatment was kept on control](dead-node-is-said-to-be-on-control.md)
 - [A server that took no calls kept its shards, and healthy nodes were named](deaf-server-keeps-shards.md)
 - [A death went unnamed if a later span had been named first](death-behind-a-later-span.md)
@@ -143,6 +144,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A gauge made an unmeasured cluster pass for measured](gauge-vouches-for-a-cluster.md)
 - [analyze read a German sheet a thousand times too large](german-sheet-misread.md)
 - [`give-up` crashed on a cluster with 120 experiments](give-up-crashes-on-a-full-cluster.md)
+- [`give-up` failed on an object that the store could not serve](give-up-fails-on-an-unserved-object.md)
+- [`give-up` forgot a node that was cut off](give-up-forgets-nodes.md)
 - [`give-up` never finished if a page of tallies was lost](give-up-races-a-live-owner.md)
 - [A good backup was replaced by a bad one](good-backup-replaced.md)
 - [A Granian worker that never stopped](granian-lost-sigterm.md)
@@ -236,6 +239,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A job that shut down after 58 s or more was a death](long-job-was-a-death.md)
 - [A long request across an agent's flip was included under the other arm](long-request-across-a-flip.md)
 - [Agents that each scraped their own 127.0.0.1 counted one machine](loopback-targets-count-one-machine.md)
+- [After `rebuild --accept-loss`, a split cluster's seals skipped a shard](lossy-rebuild-skips-a-shard.md)
 - [After a restore that lacked a pack, `wait` called the install whole](lossy-restore-called-whole.md)
 - [A backup lacked the readable steps after a lost chapter](lost-chapter-cuts-off-later-steps.md)
 - [An observed counter's past was included if its first export was lost](lost-first-export-counts-a-past.md)
@@ -336,6 +340,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server that rebooted beside a paused keeper set the whole fleet's time back](reboot-beside-a-paused-keeper.md)
 - [A rebuild went back past published seals](rebuild-goes-back-past-seals.md)
 - [`rebuild` did not say which server was missing](rebuild-hides-the-missing-server.md)
+- [`rebuild` sealed the last published block again](rebuild-misses-a-last-seal.md)
+- [`rebuild` did not miss the packs of a short last start](rebuild-misses-a-whole-start.md)
 - [A rebuild took a history that had been given up](rebuild-takes-an-abandoned-history.md)
 - [A rebuild passed over a damaged copy, and undid a revocation](rebuild-undoes-a-revocation.md)
 - [The manual's recipe called LFU worse where it gains 5.7 points](recipe-calls-lfu-worse.md)
@@ -396,6 +402,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A record call that was written anew counted again at another agent](rewritten-call-counts-twice.md)
 - [A ring of blocked calls stops all acknowledgements](ring-of-blocked-calls.md)
 - [After `give-up` and a rollback, nodes refused every grant](rollback-after-give-up-stops-grants.md)
+- [A rollback undid revocations, and `init` revived the first node token](rollback-undoes-a-revocation.md)
 - [In a rolling upgrade, some clusters stopped sealing](rolling-upgrade-stops-clusters.md)
 - [After a credential's rotation, mixed requests were included](rotation-breaks-baggage.md)
 - [After a token was rotated, agents refused each other's stamps](rotation-splits-agents-stamps.md)
@@ -412,6 +419,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A second restore forgot that nodes may run treatment](second-restore-forgets-treatment.md)
 - [A series named in seconds was read as milliseconds](seconds-in-a-name-read-as-ms.md)
 - [An agent's token crossed networks in clear, a shared authority opened etcd, and backups held webhooks](secrets-were-exposed.md)
+- [A server with no seat stayed on a lost history](server-outlives-a-rollback.md)
 - [Under Hypercorn, a stream that raised was recorded as a success](server-s-close-hid-an-error.md)
 - [A server that could not reach S3 was given shards, and kept them](server-without-s3-keeps-shards.md)
 - [After a clock was set back, caches and sources stayed in the future](set-back-clock-leaves-future-times.md)

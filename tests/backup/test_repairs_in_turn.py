@@ -28,10 +28,21 @@ from switchback.server.catalog.catalog import CREDENTIALS
 from switchback.server.catalog.credentials import Credential
 from switchback.server.catalog.endings import lost_endings, sketch_of
 from switchback.server.catalog.restore_state import ROLLBACK, Rollback
+from switchback.server.ingest import limits
 from switchback.server.placement.homes import HOMES
 from switchback.wire.limits import MAX_EXPERIMENTS
 from tests.backup.test_homes import AT_HOME, ZONES
-from tests.backup.test_new_history import keep_files, on_server, rebuild, running, spoil, stop, works
+from tests.backup.test_new_history import (
+    frames,
+    keep_files,
+    on_server,
+    rebuild,
+    running,
+    spoil,
+    step_in,
+    stop,
+    works,
+)
 from tests.backup.test_rollback import put_back, restart, servers_die, snapshot
 from tests.schedule.world import T0, S, experiment
 from tests.simulation.test_give_up import read_seals
@@ -237,6 +248,25 @@ async def test_a_rebuild_misses_a_step_whose_seals_have_no_receipt_yet():
     await start_empty(world)
     with pytest.raises(InputError, match="b may have published seals in a step that is lost"):
         await rebuild(world)
+
+
+@simulated
+async def test_a_lost_split_leaves_no_shard_out_of_the_seals(monkeypatch):
+    monkeypatch.setattr(limits, "SPLIT_STREAMS", 2)
+    world = await running(run_s=8)
+    stop(world)
+    steps = [(ref, step) for ref, data in frames(world, "raw") if (step := step_in(data))]
+    split_us = min(step.step.at_us for _, step in steps if step.note.new_shard)
+    first = ((ref, step) for ref, step in steps if (step.cluster, step.note.start) == ("a", ""))
+    spoil(world, (ref for ref, step in first if step.step.at_us >= split_us))
+    await start_empty(world)
+    await rebuild(world, accept_loss=True)
+    await give_up(world)
+    await asyncio.sleep(6)
+    await world.users.resume("alpha")
+    await asyncio.sleep(15)
+    seals = await read_seals(world)
+    assert len(seals[max(place for place in seals if place[0] == "a")].roster) == 3
 
 
 def still_open(reason):
