@@ -17,8 +17,8 @@ Its first dozen seeds found [two](bugs/rebuild-misses-a-last-seal.md) [bugs](bug
 
 | Option | Outcome |
 |---|---|
-| The later of fleet time, the wall clocks and the witness's last answer | Not built. The witness may have stopped early, and wall clocks are distrusted in exactly this case. |
-| **The end of the run** | Chosen. The run is halted anyway, so only blocks after the halt are lost with it. |
+| The end of the run, which needs no clock | Built first. After an ordinary rollback it also lost the lease that follows the halt, whose seals show what cut-off nodes ran. |
+| **The latest of fleet time, the wall clock and the witness's last answer** | Chosen. It ends too soon only if that wall clock is behind too, and the witness stopped early. |
 
 ## Nodes that `give-up` forgets
 
@@ -44,4 +44,4 @@ An emptied install could always replace its first node token, but running nodes 
 
 ## New fields
 
-`ranks_before` in the key `rollback` keeps a rollback's steps ahead of the lost ones in a bucket, even if fleet time was behind. `unserved` in the JSON of `give-up` names what a store may yet bring back.
+In the key `rollback`, `reached_us` is where its loss ends, and `ranks_before` keeps a rollback's steps ahead of the lost ones in a bucket, even if fleet time was behind. `unserved` in the JSON of `give-up` names what a store may yet bring back.

@@ -14,7 +14,7 @@ Fleet time had resumed at the snapshot, and the lost blocks ended at that time. 
 
 ## Fix
 
-A rollback loses every unsealed block of the runs that it halts, whatever any clock says.
+A rollback loses the unsealed blocks up to the latest of fleet time, the wall clock and the witness's last answer.
 
 ## Test
 

@@ -456,11 +456,10 @@ def with_gap(
     cause: GapCause,
     now_us: int,
     author: str,
-    to_end: bool = False,
+    reached_us: int = 0,
 ) -> ExperimentRecord:
     """Those clusters lose their blocks from there on, up to the next pair that nodes can run whole."""
-    last = record.blocks + record.blocks % 2
-    end = last if to_end else min(_gap_end(record.experiment, now_us), last)
+    end = min(_gap_end(record.experiment, max(now_us, reached_us)), record.blocks + record.blocks % 2)
     found = _first_unsealed_blocks(record, first_unsealed)
     firsts = {cluster: first for cluster, first in found.items() if cluster in first_unsealed and first < end}
     if record.loss or not firsts:
@@ -470,10 +469,10 @@ def with_gap(
 
 
 def with_rollback(
-    record: ExperimentRecord, first_blocks: Mapping[str, int], until_us: int, to_end: bool = False
+    record: ExperimentRecord, first_blocks: Mapping[str, int], until_us: int, reached_us: int = 0
 ) -> ExperimentRecord:
     """Those clusters lose their blocks from there until then. All that lose them until then share a gap."""
-    lost = with_gap(record, first_blocks, "rollback", until_us, "", to_end)
+    lost = with_gap(record, first_blocks, "rollback", until_us, "", reached_us)
     if lost is record:
         return record
     *earlier, new = lost.gaps

@@ -59,7 +59,7 @@ class Core:
         self.meters = Meters()
         self.membership = membership
         self.health = health = HealthMonitor(clock, copies_needed)
-        self.catalog = catalog = Catalog(meta, self._now, first_tokens, self._catalog_changed)
+        self.catalog = catalog = Catalog(meta, self._now, first_tokens, self._catalog_changed, clock.wall_us)
         self.time = FleetTime(membership, health, meta, clock, copies_needed, catalog)
         self.halts = Halts(catalog, self._catalog_changed, clock, self.time.left_off_us)
         self.shards: Mapping[str, OwnedShard] = {}

@@ -117,10 +117,11 @@ class Catalog:
         now: Callable[[], Interval | None],
         first_tokens: Mapping[str, str] | None = None,
         changed: Callable[[], None] = lambda: None,
+        wall_us: Callable[[], int] = int,
     ) -> None:
         """`changed` is called as the copy takes in a write. It must only schedule its work."""
         self._meta = meta
-        self._changed = changed
+        self._changed, self._wall_us = changed, wall_us
         self.now = now
         self._first_tokens = first_tokens or {}
         self.access = Access(now)
@@ -485,7 +486,10 @@ class Catalog:
             evidence = Evidence(now_us, self.restoration, self.rollback, list(self.records.values()))
             store_revision = self.revision - ranked(0, self.restoration, self.rollback)
             evidence = evidence._replace(
-                store_revision=store_revision, witness_revision=granted, witness_us=answered_us
+                store_revision=store_revision,
+                witness_revision=granted,
+                witness_us=answered_us,
+                wall_us=self._wall_us(),
             )
             act = audit_trail.Act(now_us, "switchback", "rollback", "", f"{ROLLED_BACK}, as {witness} showed")
             put = rollback_puts(beginning("rollback", evidence).rollback)
@@ -502,11 +506,12 @@ class Catalog:
             await self._write_whole(put | _credential_puts(ended) | audit_trail.puts("install", acts))
 
     async def lose_to_rollback(self, name: str, first_blocks: Mapping[str, int], until_us: int) -> None:
-        """Until the note of the rollback means to the run's end, since nothing dates the lost history's."""
+        """Until the note of the rollback means as far as the lost history may have reached."""
 
         def decide(_: int) -> tuple[dict[str, bytes], None]:
-            record, to_end = self.record_of(name), until_us >= self.rollback.at_us
-            return self._record_put(changes.with_rollback(record, first_blocks, until_us, to_end)), None
+            record = self.record_of(name)
+            reached_us = self.rollback.end_us if until_us >= self.rollback.at_us else 0
+            return self._record_put(changes.with_rollback(record, first_blocks, until_us, reached_us)), None
 
         await self._write(decide)
 

@@ -12,6 +12,7 @@ Each of those repairs forgets something that nodes, packs or readers still have.
    run before a sealed block.
 5. A run whose logs rest on a version that no copy has is halted where that version begins.
 6. A node that the repair forgets may follow its grant for the longest lease.
+7. A rollback loses the unsealed blocks up to that latest time.
 """
 
 from collections.abc import Mapping, Sequence
@@ -44,6 +45,8 @@ class Evidence(NamedTuple):
     """Of a node's last grant."""
     witness_us: int = 0
     """When that node was last answered."""
+    wall_us: int = 0
+    """Fleet time may have resumed where older disks left off, and so be behind the lost history."""
     last_blocks: Mapping[str, int] = {}
     """By experiment, the last that a log has opened."""
     first_unknown_blocks: Mapping[str, int] = {}
@@ -62,7 +65,7 @@ class Beginning(NamedTuple):
 
 def beginning(repair: Repair, evidence: Evidence, by: str = "") -> Beginning:
     opening, known, now_us = evidence.opening, evidence.rollback, evidence.now_us
-    reached_us = max(now_us, evidence.witness_us)
+    reached_us = max(now_us, evidence.witness_us, evidence.wall_us)
     witnessed = min(evidence.witness_revision, _MOST_GRANTED)
     granted = max(ranked(evidence.store_revision, opening, known), witnessed)
     stored = max(history_begins(opening, known) + evidence.store_revision, evidence.highest_rank)
@@ -80,6 +83,7 @@ def beginning(repair: Repair, evidence: Evidence, by: str = "") -> Beginning:
                 experiments=frozenset(each.name for each in evidence.records),
                 revisions_before=grants_from,
                 answered_us=min(filter(None, (evidence.witness_us, known.answered_us)), default=0),
+                reached_us=reached_us,
                 ranks_before=reached_us if granted < reached_us else grants_from,
             )
     new_opening = Restoration(revisions_before=ranks_from) if repair == "rebuild" else opening

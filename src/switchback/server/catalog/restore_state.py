@@ -76,8 +76,15 @@ class Rollback(msgspec.Struct, frozen=True, kw_only=True):
     """When the lost history last answered the witness. 0 once `ingest.sealed_again` has done its work."""
     rebuilt_before: int = 0
     """As `revisions_before`, for a rebuild that found that ahead of the time. It excuses no witness."""
+    reached_us: int = 0
+    """The latest time that any clock or the witness showed then."""
     ranks_before: int = 0
     """Past every rank in the lost history's packs. 0.8.0 took `at_us` for that."""
+
+    @property
+    def end_us(self) -> int:
+        """Of the lost history, at the latest."""
+        return max(self.at_us, self.reached_us)
 
     @property
     def ranks_from(self) -> int:

@@ -8,9 +8,9 @@
 3. An owner that was paused may only be behind its successor, so it first reads that the log is still its own.
    Then, before that Hello is taken, every experiment is halted and the key `rollback` is written. So if this
    owner fails, the next hears the same. From then on grants outrank those of the lost history.
-4. Given that key, each shard names all its unsealed blocks of those experiments as lost, and seals none. No
-   date bounds them, since fleet time may have resumed where the disks left off. Those that were sealed
-   before the witness came are named by `sealed_again`, from the date in its Ack's signature.
+4. Given that key, each shard names its unsealed blocks as lost, up to the latest time that any clock or the
+   witness shows, and seals none of them. Those that were sealed before the witness came are named by
+   `sealed_again`, from the date in its Ack's signature.
 5. A block that had all its reports needs no node to return. So a new owner does not seal one until some
    node has returned, or has been waited for as long as for any report. If none returns, nothing can tell.
 """
@@ -136,7 +136,7 @@ class RollbackCheck:
         names = {
             plan.experiment
             for plan in state.unsealed()
-            if plan.experiment in rollback.experiments
+            if plan.experiment in rollback.experiments and plan.start_us < rollback.end_us
             if (record := records.get(plan.experiment)) and plan.block < record.blocks
         }
         first_of = lost.first_unsealed if state.start == FIRST else lost.first_open
