@@ -281,3 +281,12 @@ def test_the_install_is_behind_while_any_owner_lags_and_for_a_while_after():
         servers.run(15)
         said.append(servers.assignment.behind)
     assert said == [False, True, True, False]
+
+
+def test_a_server_is_not_taken_for_slow_for_the_backlog_that_it_was_sent():
+    servers = nine_servers()
+    servers.lagging = {"s4"}
+    takers = {to[:2] for moves in servers.run(5) for to in moves.values()}
+    servers.lagging = {min(takers)}
+    assert not any(servers.run(15))
+    assert any(servers.run(10))

@@ -8,7 +8,7 @@ from switchback.backup.give_up import give_up_in
 from switchback.clock import SECOND_US
 from switchback.log import chain, loss_check, named
 from switchback.log.chain import read_heads
-from switchback.log.loss_check import ANSWER, LossCheck
+from switchback.log.loss_check import ANSWER, TURN, LossCheck
 from switchback.log.retention import RETENTION
 from switchback.metadata.transaction import checked
 from switchback.segments import pack
@@ -228,3 +228,26 @@ async def test_a_loss_that_is_given_up_is_not_believed_and_is_soon_forgotten():
         await machine.server.store.expire(policy_of(world).expiry)
     await asyncio.sleep(5)
     assert said(world) == {0}
+
+
+async def seconds_to_check(is_behind):
+    world, now_s = await with_history(await started(3)), asyncio.get_running_loop().time
+    await restart(world)
+    for machine in world.install.machines.values():
+
+        async def slowly(ref, get=machine.server.store.get):
+            await asyncio.sleep(0.1)
+            return await get(ref)
+
+        machine.server.store.get, machine.server.store.repair.is_ingest_behind = slowly, lambda: is_behind
+    await world.until("a walk begins", lambda: TURN in world.install.metadata.entries, 60, 0.01)
+    began_s = now_s()
+    await world.until("it ends", lambda: TURN not in world.install.metadata.entries, 600, 0.01)
+    took_s = now_s() - began_s
+    await world.until("all know", lambda: said(world) == {0}, 600, 0.1)
+    return took_s
+
+
+@simulated
+async def test_the_walk_yields_to_ingest_and_still_ends():
+    assert await seconds_to_check(is_behind=True) > 3 * await seconds_to_check(is_behind=False)

@@ -5,6 +5,7 @@ any such change, or that has just started, knows nothing until a walk (see `name
 same holds once a restore has put in heads.
 
 One server walks at a time, and leaves its answer in the metadata. Two that walk at once only waste work.
+A walk reads every shard's newest data, so it goes slowly while ingest is behind.
 """
 
 import asyncio
@@ -24,7 +25,8 @@ from switchback.metadata.store import MetaStore, Outcome
 from switchback.periods import next_period
 from switchback.segments.expiry import Expiry
 from switchback.segments.replicated.disks import DiskSegments
-from switchback.segments.store import Peer, SegmentStore
+from switchback.segments.replicated.repair import SLOWER_WHILE_BEHIND
+from switchback.segments.store import FIRST_GROUP, PackGroup, Peer, Ref, SegmentKind, SegmentStore
 from switchback.wire.frames import decode
 
 ANSWER = "losses/answer"
@@ -37,6 +39,7 @@ ANSWER_LASTS_S = 3600.0
 """Each walk reads what is new since the last, so these keep short the one that somebody waits for."""
 LOSS_LASTS_S = 30.0
 """The same for an answer that found a loss, which may expire. Or ten times as long as its walk took."""
+_LONGEST_REST_S = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -51,6 +54,25 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
 
 
 _answers = msgspec.msgpack.Decoder(Answer)
+
+
+class _Yielding:
+    """The segments, with a rest after each read while ingest is behind."""
+
+    def __init__(self, segments: DiskSegments) -> None:
+        self._segments = segments
+
+    async def put(
+        self, kind: SegmentKind, segments: Sequence[bytes], group: PackGroup = FIRST_GROUP
+    ) -> list[Ref]:
+        return await self._segments.put(kind, segments, group)
+
+    async def get(self, ref: Ref) -> bytes:
+        began_s = _now_s()
+        segment = await self._segments.get(ref)
+        if self._segments.repair.is_ingest_behind():
+            await asyncio.sleep(min((SLOWER_WHILE_BEHIND - 1) * (_now_s() - began_s), _LONGEST_REST_S))
+        return segment
 
 
 class LossCheck:
@@ -115,7 +137,8 @@ class LossCheck:
         keeping = asyncio.create_task(self._keep_turn())
         try:
             read = await self._meta.transact(read=WALKED)
-            found = await walk_from(read, self._segments, await self._segments.census(), self._read_expiry)
+            disks = await self._segments.census()
+            found = await walk_from(read, _Yielding(self._segments), disks, self._read_expiry)
         finally:
             keeping.cancel()
         put = {}

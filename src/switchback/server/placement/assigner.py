@@ -168,6 +168,7 @@ class Assigner:
         if in_place and self._relieving and not plan.has_moves and (calm or plan.excess_us() > FULL_US // 2):
             plan.relieve()
             self._relieving = plan.has_moves
+        self._backlogs.sent_shards(plan.takers, now_us)
         owners = dict(sorted((waiting | {s: owner.name for s, owner in plan.owners.items()}).items()))
         streams = sum(load.streams for load in self._loads.values())
         redial_us = streams * HANDSHAKE_US // len(new.servers)
@@ -228,6 +229,8 @@ class _Plan:
         self._resting = {each.name for each in self._keeping_up if each.server in backlogs.catching_up}
         """The owners that give nothing away."""
         self._slow = backlogs.times
+        self.takers: set[str] = set()
+        """The servers that are sent a shard by another, which lives."""
         speeds, work_us = defaultdict[str, float](float), Counter[str]()  # By home, and under "" of all.
         for member in self._able:
             for place in {"", assignment.region_of(member)}:
@@ -251,6 +254,7 @@ class _Plan:
         if giver := self.owners.get(shard):
             self._work_us[giver.name] -= self._work_on(giver.server, shard)
             self._arriving[taker.name] += self._loads[shard].streams
+            self.takers |= {taker.server} - {giver.server}
         self.owners[shard] = taker
         self._work_us[taker.name] += self._work_on(taker.server, shard)
 

@@ -4,6 +4,7 @@ A server is compared with its peers: those of its home region, or else all.
 
 - While most peers lag, and for a while after, they are catching up together. The last to finish are then no
   slower than the first, so nobody counts as slow.
+- Shards bring their backlog along. So for a while after it was sent any, a server is not judged.
 - Otherwise one that lags counts as slower by a step, as one is whose host keeps much of its time. The fewer
   that keep up, the smaller the step, or they would fall behind in their turn.
 - Any server can take such a step, whatever the others count as. So a wrong verdict is evened out once those
@@ -14,7 +15,7 @@ A server is compared with its peers: those of its home region, or else all.
 import logging
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
@@ -46,12 +47,16 @@ class Backlogs:
         self._lagged_us = -math.inf
         self._caught_up_us: dict[str, int] = {}
         """By home, and under "" for all."""
+        self._judged_from_us: dict[str, int] = {}
         self._slow: dict[str, _Slow] = {}
 
     @property
     def times(self) -> dict[str, float]:
         """By slow server, how many times its work counts."""
         return {name: each.times for name, each in self._slow.items()}
+
+    def sent_shards(self, servers: Iterable[str], now_us: int) -> None:
+        self._judged_from_us |= dict.fromkeys(servers, now_us + CAUGHT_UP_AFTER_US)
 
     def follow(
         self,
@@ -78,7 +83,7 @@ class Backlogs:
         for name in sorted(lagging - self.catching_up) if is_steady else ():
             times, since_us, _ = self._slow.get(name, _Slow(1, now_us - _SLOWER_AFTER_US, 0))
             may_grow = times == 1 or (times < _MOST_TIMES and work_us[name] > PACKED_US)
-            if may_grow and now_us - since_us >= _SLOWER_AFTER_US:
+            if may_grow and now_us >= max(since_us + _SLOWER_AFTER_US, self._judged_from_us.get(name, 0)):
                 helpers = peers[homes[name]] / behind[homes[name]] - 1
                 times, since_us = min(times * (1 + min(1, helpers / _PEERS_TO_DOUBLE)), _MOST_TIMES), now_us
                 log.warning("server %s has long been behind, so its work counts %.3g times", name, times)
