@@ -44,3 +44,11 @@ def test_a_node_has_a_receipt_for_every_stop_that_it_has_heard_of(pauses):
     heard_us = {pause_name(f"e{number % 40}", str(number // 40)): 0 for number in range(pauses)}
     holder = SimpleNamespace(_clock=SimpleNamespace(monotonic_us=lambda: S), _halts_heard_us=heard_us)
     assert set(GrantHolder.halts(holder)) == heard_us.keys()
+
+
+def test_the_receipts_that_are_left_out_are_those_of_the_oldest_pauses():
+    heard_us = {pause_name(f"e{number % 40}", str(number // 40)): number // 40 for number in range(1200)}
+    holder = SimpleNamespace(
+        _clock=SimpleNamespace(monotonic_us=lambda: S), _halts_heard_us=heard_us | {"e": 0}
+    )
+    assert {"e", *(name for name, at_us in heard_us.items() if at_us >= 5)} <= set(GrantHolder.halts(holder))

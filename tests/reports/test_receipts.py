@@ -92,6 +92,16 @@ def test_a_replaced_agent_is_named_until_its_lease_ends_though_its_owner_was_awa
     assert [each.name for each in exposures(halted, [], [reach], [], NOW + after_s * S)] == ["cache"] * named
 
 
+@pytest.mark.parametrize(("receipts", "named"), [(("e",), False), (("other", "e/lifted"), True)])
+def test_a_replaced_agent_that_had_heard_of_the_halt_is_not_named(receipts, named):
+    halted = halted_now()
+    agent = Replaced("cache", list(halted.experiment.driven_settings), 20 * S, receipts)
+    reach = HaltStatus(
+        "a", [], [], 0, [], replaced=[agent], unheard={"e": UnconfirmedStream(0, [])}, has_receipts=True
+    )
+    assert [each.name for each in exposures(halted, [], [reach], [], NOW + 30 * S)] == ["cache"] * named
+
+
 @pytest.mark.parametrize(
     ("halted_us", "after_s", "named"),
     [

@@ -43,10 +43,6 @@ def expect(is_right, found):
         raise OpenBugError(found)
 
 
-def bug(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=OpenBugError, reason=reason))
-
-
 def submission(name, *clusters, **more):
     planned = experiment(name=name, weights=dict.fromkeys(clusters, 1.0), control={}, treatment={}, **more)
     return {"experiment": to_builtins(planned)}
@@ -100,7 +96,7 @@ async def test_a_halt_is_not_confirmed_while_any_cache_is_on_treatment(world, mo
     expect(await exposure(Mock(match_info={"name": "eviction"})), "Nothing is said to be on treatment.")
 
 
-@pytest.mark.parametrize("folder", ["tmp", bug("relay", "A relay looks only in its own folder.")])
+@pytest.mark.parametrize("folder", ["tmp", "relay"])
 def test_the_manuals_halt_file_is_seen_from_any_folder(tmp_path, monkeypatch, folder):
     """A relay makes its `HaltFile` with its own folder. Here `tmp` stands for /var/tmp."""
     monkeypatch.setattr(halt_file, "spool_root", lambda given: given or tmp_path / "tmp")
@@ -152,7 +148,7 @@ async def test_an_alert_that_ends_does_not_undo_a_resume(ask, left):
     expect(not any(paused.values()), paused)
 
 
-@pytest.mark.parametrize("has_long", [False, bug(True, "Pauses of different clusters merge into one.")])
+@pytest.mark.parametrize("has_long", [False, True])
 def test_nothing_ships_after_eight_pauses_under_treatment(has_long):
     plan = replace(worlds.experiment(4, 100, hold_us=0), settles_within_us=0)
     sealed, (first, *_, last) = list(worlds.seals(plan)), sorted(plan.weights)
@@ -165,7 +161,7 @@ def test_nothing_ships_after_eight_pauses_under_treatment(has_long):
     expect(found.verdict == "undecided", found.headline)
 
 
-@pytest.mark.parametrize("block", [1, bug(160, "A pause lasts until its server returns and stores it.")])
+@pytest.mark.parametrize("block", [1, 160])
 def test_a_short_pause_that_no_seal_shows_does_not_hold_the_verdict_up(block):
     """The only server that has heard of the pause stores it in that block."""
     plan = replace(worlds.experiment(1, 100, hold_us=0), settles_within_us=0)
@@ -272,3 +268,25 @@ def test_a_pause_of_the_last_release_shows_no_pattern_of_another_teams():
     pauses = (Pause(id="a", from_us=1, clusters=("a", "secret-*")),)
     shown = replace(ExperimentRecord.begin(experiment()), pauses=pauses).public()
     expect("secret" not in str(shown), shown.pauses)
+
+
+def test_pauses_of_one_cluster_after_another_are_not_hidden_by_a_long_one():
+    plan = replace(worlds.experiment(10, 100, hold_us=0), settles_within_us=0)
+    sealed, (*others, last) = list(worlds.seals(plan)), sorted(plan.weights)
+    treated = {(one.cluster, one.plan.block // 4): one.plan.start_us for one in sealed if one.plan.arm == 1}
+    pauses = [Pause(id="long", from_us=plan.start_us, until_us=plan.start_of(45), clusters=(last,))]
+    for at, cluster in enumerate(others):
+        from_us = treated[cluster, at] + 1
+        pauses.append(Pause(id=cluster, from_us=from_us, until_us=from_us + S, clusters=(cluster,)))
+    record = replace(ExperimentRecord.begin(plan), horizon=plan.blocks, pauses=tuple(pauses))
+    assert "paused so often" in results(panel_of(sealed), record).headline
+
+
+def test_alerts_during_a_pause_of_everything_are_one_episode():
+    plan = replace(worlds.experiment(4, 100, hold_us=0), settles_within_us=0)
+    whole = Pause(id="long", from_us=plan.start_us, until_us=plan.start_of(20))
+    alerts = [
+        Pause(id=str(at), from_us=plan.start_of(at), until_us=plan.start_of(at) + S) for at in range(1, 20)
+    ]
+    record = replace(ExperimentRecord.begin(plan), horizon=plan.blocks, pauses=(whole, *alerts))
+    assert results(panel_of(list(worlds.seals(plan))), record).verdict == "better"

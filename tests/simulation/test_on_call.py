@@ -3,12 +3,20 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
+from switchback.schedule.suspensions import Suspension, Trip
+from switchback.segments.layout import region_of
+from switchback.wire.stamp import Status
+from tests.simulation.test_leaving_a_home import set_homes
+from verification.harness.distance import ZONES
 from verification.simulation.api import Api, Call
 from verification.simulation.loop import simulated
 from verification.simulation.on_call import issue_tokens, run_seed
 from verification.simulation.world import World
+
+TRIP = Trip(metric="value", rule="twice_as_bad")
 
 
 @pytest.mark.parametrize("seed", range(1, 9))
@@ -63,3 +71,54 @@ async def test_a_pause_of_everything_names_what_an_ended_experiment_has_left(is_
     cache.is_stuck = False
     await asyncio.sleep(60)
     assert await named("admin") == []
+
+
+@simulated
+async def test_a_suspension_reaches_a_cluster_whose_home_is_down_and_ends_there_too():
+    async def suspend(read, new):
+        await far.process.spawn(far.core.catalog.suspend("alpha", read, new))
+
+    async def counts_within(wait_s):
+        await asyncio.sleep(wait_s)
+        seen = len(world.evidence.requests)
+        await asyncio.sleep(2)
+        stamps = [each for served in world.evidence.requests[seen:] for each in served.first_stamps]
+        assert stamps
+        return any(each.status is Status.CONFIRMED for each in stamps)
+
+    world = World(1, len(ZONES), ZONES)
+    await world.started()
+    await set_homes(world, {"eu": ["*"]})
+    await asyncio.sleep(3)
+    await world.users.write("create", world.experiment("alpha", ["c"], block_us=600 * SECOND_US))
+    world.node("c")
+    assert await counts_within(5)
+    home = [each for each in world.install.machines.values() if region_of(each.zone) == "eu"]
+    far = next(each.server for each in world.install.machines.values() if each not in home)
+    for machine in home:
+        machine.server.process.kill()
+    assert await counts_within(15)
+    now_us = far.core.catalog.known_now().middle_us
+    harm = Suspension(trip=TRIP, from_us=now_us, worst_cluster="", treated_us=now_us, harmed_us=now_us)
+    await suspend([], [harm])
+    assert not await counts_within(5)
+    await suspend([harm], [replace(harm, until_us=now_us + SECOND_US)])
+    for machine in home:
+        machine.start()
+    assert await counts_within(25)
+
+
+@simulated
+async def test_a_cluster_whose_only_node_is_silent_is_not_said_to_lack_its_metric():
+    world = World(1)
+    node = world.node("c")
+    await world.started()
+    await world.users.write(
+        "create", world.experiment("alpha", ["c"], blocks=100, missing_after_us=SECOND_US)
+    )
+    await asyncio.sleep(15)
+    node.process.pause()
+    for _ in range(15):
+        await asyncio.sleep(1)
+        healths = [each for report in await Api(world.install).reports() for each in report.watch_healths]
+        assert not any(each.due and "value" in each.unread for each in healths)

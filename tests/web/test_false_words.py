@@ -1,7 +1,6 @@
-"""What the page still says wrongly. Each test says what should hold."""
+"""What the page says of a pause or a halt."""
 
 import numpy as np
-import pytest
 from msgspec.structs import replace
 
 from switchback.schedule.pauses import Pause
@@ -11,7 +10,6 @@ from switchback.wire.stamp import Arm
 from tests.analysis.worlds import summary
 from tests.web.worlds import HISTORY, PLAN, SEALS, view_of
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 TREATED = next(seal for seal in SEALS if seal.plan.arm == Arm.TREATMENT and seal.plan.block >= 8)
 BLOCK = TREATED.plan.block
 LIVE = replace(HISTORY, horizon=PLAN.blocks)
@@ -27,11 +25,9 @@ def cell_in(view):
 
 
 def test_the_grid_does_not_show_control_for_a_cluster_that_has_not_confirmed_a_pause():
-    earlier, receipts = (
-        [s for s in SEALS if s.plan.block < BLOCK],
-        f"{TREATED.cluster} may still be on treatment.",
-    )
-    assert cell_in(view_of(earlier, paused(), BLOCK, receipts=receipts)) != Cell.SUSPENDED
+    earlier = [s for s in SEALS if s.plan.block < BLOCK]
+    assert cell_in(view_of(earlier, paused(), BLOCK, unconfirmed=[TREATED.cluster])) == Cell.UNCONFIRMED
+    assert cell_in(view_of(earlier, paused(), BLOCK)) == Cell.SUSPENDED
 
 
 def test_a_paused_block_with_no_measurement_is_not_drawn_as_plain_treatment():

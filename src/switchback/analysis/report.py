@@ -11,10 +11,12 @@ from switchback.schedule.experiment import MIN_PAIRS as MIN_PAIRS
 KEEP_RUNNING = "Keep it running."
 HALT = "Halt it, and do not ship."
 DO_NOT_SHIP = "Do not ship."
+PAUSED_NOW = "It is paused now."
 FIX_RECORDING = "Fix the recording."
 ALL_LEFT_OUT = "Every sealed pair was suspended or set aside."
 """A headline may start with one of these. The first two hold only until the experiment's time is up."""
 SHIP = "Ship it"
+IF_HALTED = " only once you know why it was halted"
 """Only a headline that starts so allows a launch. `better` alone may be about the holds so far."""
 SET_ASIDE = "Set aside: "
 

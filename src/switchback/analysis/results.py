@@ -53,7 +53,7 @@ from switchback.analysis.verdicts.edits import (
 from switchback.analysis.verdicts.halting_verdict import check_stored_halt
 from switchback.analysis.verdicts.lost import Reading, lost_in_pairs, readings, weigh_losses
 from switchback.analysis.verdicts.mixed_units import check_units
-from switchback.analysis.verdicts.paused import check_pauses
+from switchback.analysis.verdicts.paused import as_sealed, check_pauses
 from switchback.analysis.verdicts.set_aside import weigh_set_asides
 from switchback.analysis.verdicts.suspended import suspended_pairs, weigh_suspensions
 from switchback.analysis.verdicts.suspicion import (
@@ -86,7 +86,7 @@ def results(
 
     With `settles_within_us`, the run is judged as if its file had said that.
     """
-    record = without_the_dropped(record)
+    record = as_sealed(without_the_dropped(record), panel)
     judge = partial(_judged, others, hidden, settles_within_us)
     case = weigh_set_asides(record, partial(weigh_losses, panel, record, judge))
     case = case.with_numbers(winner=record.experiment.winner).checked(

@@ -16,7 +16,7 @@ from switchback.node.stamper import GrantState, begun_us, is_over
 from switchback.wire.batch import Rows
 from switchback.wire.limits import MAX_GROUPS
 from switchback.wire.messages import Grant
-from switchback.wire.stops import stops_in
+from switchback.wire.stops import is_pause, stops_in
 
 _log = logging.getLogger("switchback")
 
@@ -77,11 +77,15 @@ class GrantHolder:
         return time_bounds.at(self._clock.monotonic_us()) if time_bounds else None
 
     def halts(self, known_for_us: int = 0) -> tuple[str, ...]:
-        """For `NodeReport.halts`: the servers' halts and pauses. A halt file may go at any time."""
+        """For `NodeReport.halts`: the servers' halts and pauses. A halt file may go at any time.
+
+        If they do not all fit, the oldest pauses are left out. Whoever paused has had those receipts.
+        """
         by_us = self._clock.monotonic_us() - known_for_us
-        return tuple(name for name, heard_us in self._halts_heard_us.items() if heard_us <= by_us)[
-            :MAX_GROUPS
-        ]
+        names = [name for name, heard_us in self._halts_heard_us.items() if heard_us <= by_us]
+        if len(names) > MAX_GROUPS:
+            names.sort(key=lambda name: (is_pause(name), -self._halts_heard_us[name]))
+        return tuple(names[:MAX_GROUPS])
 
     def on_time_bounds(self, time_bounds: TimeBounds) -> None:
         """A node cannot tell a leap of its clocks from a pause of the servers'. So it repeats no block."""

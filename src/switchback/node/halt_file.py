@@ -23,21 +23,23 @@ class HaltFile:
     def __init__(self, spool_dir: str | os.PathLike[str] | None) -> None:
         self.path = spool_root(spool_dir) / "switchback-halt"
         self.seen = False
-        self._names = bytes(self.path), bytes(MACHINE_PATH)
+        self._paths = tuple(dict.fromkeys((self.path, spool_root(None) / self.path.name)))
+        """The default folder's too. A relay's clients look for none, and the relay has its own folder."""
 
     def present(self) -> bool:
         """Anyone can write to /var/tmp, so a file there counts only if root or this user made it."""
-        if os.access(self._names[0], os.F_OK):
+        for path in self._paths:
             with contextlib.suppress(OSError):
-                if self.path.lstat().st_uid in (0, os.geteuid()):
+                if os.access(path, os.F_OK) and path.lstat().st_uid in (0, os.geteuid()):
                     return True
-        return os.access(self._names[1], os.F_OK)
+        return os.access(MACHINE_PATH, os.F_OK)
 
     def check(self) -> bool:
         """Like `present`, and says so when the answer changes."""
         seen, self.seen = self.seen, self.present()
         if self.seen and not seen:
-            _log.warning("Every experiment is halted here until %s and %s are gone.", self.path, MACHINE_PATH)
+            paths = " and ".join(map(str, (*self._paths, MACHINE_PATH)))
+            _log.warning("Every experiment is halted here until %s are gone.", paths)
         elif seen and not self.seen:
             _log.warning("The halt file is gone, so experiments resume here.")
         return self.seen

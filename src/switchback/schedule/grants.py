@@ -27,7 +27,7 @@ from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.messages import ExperimentGrant, GrantedRun, Threshold
 from switchback.wire.rounding import EXACT_BITS, Rounding, Use
 from switchback.wire.stamp import Arm
-from switchback.wire.stops import pause_name, paused
+from switchback.wire.stops import pause_name, paused, suspension_name
 
 MAX_AHEAD_BLOCKS = 2048
 """The horizon covers a lease, or this many blocks if that is less."""
@@ -226,7 +226,10 @@ class Schedule:
         )
         since_us = read_us - self.record.longest_lease_us if ended else 0
         old = sum(until_us < since_us for until_us, _ in ended)
-        return tuple(pause_name(self.name, id) for _, id in ended[max(0, old - OLD_PAUSES) :])
+        names = [pause_name(self.name, id) for _, id in ended[max(0, old - OLD_PAUSES) :]]
+        told_since_us = read_us - 2 * self.record.longest_lease_us if self.record.suspensions else 0
+        told = (each for each in self.record.suspensions if (each.until_us or inf) > told_since_us)
+        return *names, *(suspension_name(self.name, each.from_us) for each in told if each.covers(cluster))
 
     def _unreported_us(self, cluster: str, read_us: int) -> int:
         its = (each for each in self.record.suspended(read_us) if each.stops(cluster))

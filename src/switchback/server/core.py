@@ -31,6 +31,7 @@ from switchback.server.ingest.owned_shard import OwnedShard
 from switchback.server.ingest.owned_shards import OwnedShards
 from switchback.server.ingest.sealed_again import SealedAgain
 from switchback.server.metrics import Meters
+from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.briefing import Admissions, Briefing, Report
 from switchback.server.placement.health import HEARTBEAT_US, OVERDUE_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat_loop import HeartbeatLoop
@@ -383,7 +384,7 @@ class ServerCore(Core):
 
     def _briefing(self, read: CatalogRead | None) -> Briefing:
         halts, assignment, time = dict(self.halts.uncommitted), self.membership.assignment, self.time
-        admissions = admissions_of(self.catalog, self.halts)
+        admissions = admissions_of(self.catalog, self.halts, assignment)
         return Briefing(
             self.health.contact, time.time_bounds, read, halts, assignment, admissions, time.checked_us
         )
@@ -400,7 +401,7 @@ class ServerCore(Core):
         self.readers.replace_paused()
 
 
-def admissions_of(catalog: Catalog, halts: Halts) -> Admissions:
+def admissions_of(catalog: Catalog, halts: Halts, assignment: Assignment | None = None) -> Admissions:
     now = catalog.now() or Interval(0, 0)
     return Admissions(
         current=catalog.revision > 0,
@@ -409,5 +410,5 @@ def admissions_of(catalog: Catalog, halts: Halts) -> Admissions:
             credential if credential.works(now) else replace(credential, clusters=())
             for credential in catalog.access.credentials.values()
         ),
-        halted=halts.told(),
+        halted=halts.told() | (halts.suspensions_told(assignment.has_working_owner) if assignment else {}),
     )

@@ -45,6 +45,8 @@ class Cell(IntEnum):
     AFTER_HALT = 8
     NO_NODES = 9
     SUSPENDED = 10
+    UNCONFIRMED = 11
+    """Since a halt or a pause that something in its cluster has not confirmed."""
 
 
 _WITH_LATE = {Cell.SEALED: Cell.LATE, Cell.NO_NODES: Cell.LATE, Cell.MISSING: Cell.MISSING_AND_LATE}
@@ -81,8 +83,9 @@ def overview(
     attention: Sequence[Concern] = (),
     events: Sequence[Event] = (),
     receipts: str = "",
+    unconfirmed: Collection[str] = (),
 ) -> Overview:
-    """`late` gives each cluster's blocks that have late measurements."""
+    """`late` gives each cluster's blocks that have late measurements. The last two are as in `status`."""
     grid, seals = found.grid, found.results.seals
     letters = _array(grid.rows)
     cells = np.where(letters == _ABSENT, -1, (letters - ord("a")) // 2)
@@ -103,6 +106,11 @@ def overview(
             came_late = np.isin(blocks, list(late_blocks))
             for without, with_late in _WITH_LATE.items():
                 moves[row, came_late & (cells[row] == without)] = with_late - without
+        if cluster in unconfirmed:
+            begun_us = (each.from_us for each in record.open_pauses if each.covers(cluster))
+            since = record.experiment.block_at(min(begun_us, default=record.halted_us or now_us))
+            doubted = (since <= blocks) & (blocks <= present) & (cells[row] >= 0)
+            moves[row, doubted] = Cell.UNCONFIRMED - cells[row, doubted]
     summary = Summary.of(record, now_us)
     phase = states.phase_of(summary, not found.results.running)
     return Overview(
@@ -133,6 +141,10 @@ def _grid(panel: Panel, record: ExperimentRecord) -> Grid:
         for span in record.lost_in(cluster):
             lost[row, slice(*(max(edge - first_block, 0) for edge in span))] = True
     unnamed_loss = absences.switched_off() & (absences.named == 0)
+    withdrawn = np.zeros(arms.shape, bool)  # No measurement tells of it in these.
+    silent = touched(record, clusters, blocks) & panel.sealed(clusters, blocks) & (tallies.confirmed == 0)
+    for row, column in np.argwhere(silent & (tallies.suspended == 0) & (arms != ord("C"))).tolist():
+        withdrawn[row, column] = bool(withdrawn_in(record, clusters[row], blocks[column], record.end_us))
     halt_block = blocks.stop if record.halted_us is None else record.experiment.block_at(record.halted_us)
     cells = np.select(
         [
@@ -140,7 +152,7 @@ def _grid(panel: Panel, record: ExperimentRecord) -> Grid:
             np.broadcast_to(np.array(blocks) >= halt_block, arms.shape),
             ~panel.sealed(clusters, blocks),
             np.logical_not(ran_its_arm(tallies.confirmed, tallies.excluded)) | unnamed_loss,
-            (tallies.suspended > 0) & (arms != ord("C")),
+            ((tallies.suspended > 0) | withdrawn) & (arms != ord("C")),
             absences.named > 0,
             (absences.present == 0) & (tallies.excluded == 0),
         ],

@@ -23,6 +23,12 @@ def pause_name(experiment: str, id: str) -> str:
     return f"{experiment}/{id}"
 
 
+def suspension_name(experiment: str, from_us: int) -> str:
+    """Only doors tell of it, to nodes that get no grant. Those take it for a pause. A grant says by itself
+    what is suspended, so it names this as lifted."""
+    return pause_name(experiment, f"suspended-{from_us}")
+
+
 def is_pause(stop: str) -> bool:
     return "/" in stop
 

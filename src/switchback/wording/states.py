@@ -12,7 +12,16 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from switchback.analysis.report import DO_NOT_SHIP, HALT, KEEP_RUNNING, Results, Verdict
+from switchback.analysis.report import (
+    DO_NOT_SHIP,
+    HALT,
+    IF_HALTED,
+    KEEP_RUNNING,
+    PAUSED_NOW,
+    SHIP,
+    Results,
+    Verdict,
+)
 from switchback.api.blocks import Node, Story
 from switchback.api.status import Phase, ServerStatus
 from switchback.schedule.pauses import Pause
@@ -81,6 +90,11 @@ def headline_in(phase: Phase, headline: str) -> str:
     """The analysis knows only the seals, so the clock may have to correct its advice."""
     if phase == "not_started":
         return "Nothing to decide yet. The experiment has not started."
+    if phase not in LIVE:
+        headline = headline.replace(f" {PAUSED_NOW}", "", 1)
+    if phase == "halted" and headline.startswith(SHIP):
+        rest = headline.removeprefix(SHIP)
+        headline = f"{SHIP}{IF_HALTED}{', and' * rest.startswith(' ')}{rest}"
     if phase == "sealing":
         headline = headline.replace(HALT, DO_NOT_SHIP, 1)
     return headline.replace(KEEP_RUNNING, _INSTEAD_OF_RUNNING.get(phase, KEEP_RUNNING), 1)
@@ -257,6 +271,9 @@ def _suspended(story: Story, more: str) -> Told | None:
     if not (story.seal and story.detail and story.seal.arm != Arm.CONTROL.label):
         return None
     if not (suspended := sum(story.detail.slice_excluded.get(Status.SUSPENDED.label, ()))):
+        if story.withdrawn and not story.seal.counts.included:
+            why = f"Treatment was {story.withdrawn} in this block, and nothing was counted."
+            return Told("Suspended", True, f"{why} {more}", as_scheduled=False)
         return None
     why = f"Treatment was {story.withdrawn or 'withdrawn'}, so {count(suspended, 'measurement')} ran control."
     return Told("Suspended", True, f"{why} {more}", as_scheduled=False)

@@ -8,7 +8,16 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from switchback.analysis.report import SHIP, Check, Interval, LabelEffect, MetricResult, Results, Verdict
+from switchback.analysis.report import (
+    IF_HALTED,
+    SHIP,
+    Check,
+    Interval,
+    LabelEffect,
+    MetricResult,
+    Results,
+    Verdict,
+)
 from switchback.analysis.verdicts.amounts import amount, most_harm, size_of
 from switchback.analysis.verdicts.amounts import as_shown as as_shown
 from switchback.schedule.versions import ExperimentRecord
@@ -46,6 +55,8 @@ def standing(results: Results, row: MetricResult) -> Standing:
     if results.verdict == "undecided" and row.verdict in ("better", "no_difference"):
         guarded = any(each.guard in ("unproven", "coarse", "blind") for each in results.metrics)
         return Standing("undecided", f"{label(row.verdict)} by itself" if guarded else "Undecided")
+    if results.headline.startswith(SHIP + IF_HALTED):
+        return Standing("undecided", f"{label(row.verdict)}, but halted")
     if results.only_so_far:
         return Standing("undecided", f"{label(row.verdict)} so far")
     return Standing(row.verdict, label(row.verdict))
@@ -55,6 +66,8 @@ def listed(verdict: Verdict, headline: str) -> Standing:
     """The same for a list of experiments, which has only their first lines."""
     if verdict == "better" and not headline.startswith(SHIP):
         return Standing("undecided", "Better so far")
+    if headline.startswith(SHIP + IF_HALTED):
+        return Standing("undecided", f"{label(verdict)}, but halted")
     return Standing(verdict, label(verdict))
 
 

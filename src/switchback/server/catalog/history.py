@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from switchback.clock import SECOND_US
 from switchback.errors import UnavailableError
 from switchback.metadata import audit_trail
 from switchback.metadata.audit_trail import Act, Action, Event
@@ -17,6 +18,7 @@ from switchback.wording.edits import describe_halt, describe_version
 from switchback.wording.states import given_reason
 
 TRIM_EVERY_S = 60
+_STORED_WITHIN_US = 30 * SECOND_US
 
 
 async def events(
@@ -58,9 +60,12 @@ def _acts_in(record: ExperimentRecord) -> Iterator[Act]:
             yield Act(one.until_us, "switchback", "resume", name, where)
     for pause in (each for each in record.pauses if not each.is_restore):
         until = replace(pause, until_us=None).until
-        yield Act(
-            pause.from_us, pause.by, "pause", name, f"{pause.where}, {until}{given_reason(pause.reason)}"
-        )
+        detail = f"{pause.where}, {until}{given_reason(pause.reason)}"
+        if pause.stored_us and pause.stored_us > pause.from_us + _STORED_WITHIN_US:
+            detail += (
+                f". Until {format_second(pause.stored_us)}, only the servers that had heard of it obeyed it"
+            )
+        yield Act(pause.from_us, pause.by, "pause", name, detail)
         if pause.until_us:
             why = f"{pause.where}, after the pause of {format_second(pause.from_us)}"
             yield Act(pause.until_us, pause.lifted_by or "switchback", "resume", name, why)

@@ -72,6 +72,8 @@ class Replaced(msgspec.Struct, frozen=True, array_like=True):
     cache: str
     settings: list[str]
     silent_us: int
+    receipts: tuple[str, ...] = ()
+    """The stops that it had heard of. It sets no treatment of theirs."""
 
 
 class UnconfirmedStream(msgspec.Struct, frozen=True, array_like=True):
@@ -285,7 +287,8 @@ def _replaced(state: State, connected: Collection[str]) -> Iterator[Replaced]:
         others = (each for each in named[entry.node] if each is not entry)
         is_not_alone = any(each.ended_us is None or each.ended_us > entry.born_us for each in others)
         if is_not_alone or any(each.from_us > entry.heard_us for each in holders):
-            yield Replaced(entry.node, list(entry.report.drives), state.worked_us - entry.heard_worked_us)
+            silent_us = state.worked_us - entry.heard_worked_us
+            yield Replaced(entry.node, list(entry.report.drives), silent_us, entry.report.halts)
 
 
 def _duties(callback: Callback, waiting: Callable[[], tuple[str, ...]]) -> list[str]:

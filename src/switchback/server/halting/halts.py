@@ -27,7 +27,7 @@ from switchback.schedule.versions import ExperimentRecord, Trip
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.credentials import Credential
 from switchback.wire.limits import MAX_EXPERIMENTS
-from switchback.wire.stops import pause_name
+from switchback.wire.stops import pause_name, suspension_name
 
 MAX_UNKNOWN_NAMES = MAX_EXPERIMENTS
 """Halts that wait, of experiments that this server has not heard of. They may be newer than its last read."""
@@ -167,6 +167,19 @@ class Halts:
             for name, pause in pauses
             if name in known
         }
+
+    def suspensions_told(self, has_owner: Callable[[str], bool]) -> dict[str, frozenset[str]]:
+        """As for `told`. Only a cluster that gets no grant needs these. It leaves every candidate for one."""
+        found: dict[str, frozenset[str]] = {}
+        now_us = now.low_us if (now := self._catalog.now()) else 0
+        for name, record in self._catalog.records.items():
+            for one in record.suspended(now_us) if record.suspensions else ():
+                if unowned := {
+                    each for each in record.clusters() if one.covers(each) and not has_owner(each)
+                }:
+                    stop = suspension_name(name, one.from_us)
+                    found[stop] = found.get(stop, frozenset()) | unowned
+        return found
 
     def asked_now(self, by: str, reason: str = "") -> AskedHalt:
         if now := self._catalog.now():

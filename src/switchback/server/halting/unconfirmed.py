@@ -60,7 +60,9 @@ def exposures(
         lease_us = record.longest_lease_us
         # A silence counts only the time in which the owner worked, so it can lag the lease.
         for agent in halt_status.replaced if now_us < (leases_end_us or math.inf) or may_lag else ():
-            if agent.cache not in named and agent.silent_us < lease_us and ours.intersection(agent.settings):
+            if agent.cache in named or stop_name(record, pause) in agent.receipts:
+                continue
+            if agent.silent_us < lease_us and ours.intersection(agent.settings):
                 named.add(agent.cache)
                 yield _of_replaced(cluster, agent.cache)
         for each in halt_status.unconfirmed:

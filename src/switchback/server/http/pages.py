@@ -43,8 +43,8 @@ def routes(
 
     async def attention_to(
         record: ExperimentRecord, all_sealed: bool, scope: Scope
-    ) -> tuple[list[Concern], str]:
-        """What holds it up, and what is back on control. Its verdict speaks for itself."""
+    ) -> tuple[list[Concern], str, list[str]]:
+        """What holds it up, what is back on control, and where that is in doubt."""
         is_over = all_sealed or record.halted_us is not None
         status = (await survey.look([], [] if is_over else [record], scope, quick=True)).status
         if any(record.name in c.experiments for c in filter(concerns.is_exposure, status.attention)):
@@ -54,8 +54,9 @@ def routes(
             c for c in status.attention if record.name in c.experiments or (c.holds_up_all and not is_over)
         ]
         found = [each for each in found if each.kind != "verdict"]  # Its standing tells of a pause.
-        receipts = "".join(each.receipts for each in status.experiments if each.name == record.name)
-        return found if is_over else [*found, *concerns.of_busy(status.servers)], receipts
+        own = next((each for each in status.experiments if each.name == record.name), None)
+        found += [] if is_over else concerns.of_busy(status.servers)
+        return (found, own.receipts, own.unconfirmed) if own else (found, "", [])
 
     async def standing(request: web.Request) -> Standing:
         """Where the experiment stands, and what holds it up."""
@@ -63,7 +64,7 @@ def routes(
         summary = Summary.of(record, now_us())
         all_sealed = summary.state == "finished" and (await patiently(basis_of(record, reader))).all_sealed
         phase = states.phase_of(summary, all_sealed)
-        attention, receipts = await attention_to(record, all_sealed, caller(request).scope)
+        attention, receipts, _ = await attention_to(record, all_sealed, caller(request).scope)
         return Standing(phase, states.standing(summary, phase, receipts), attention)
 
     async def overview_of(request: web.Request) -> Overview:
@@ -72,13 +73,13 @@ def routes(
         others, hidden = beside(record, catalog, [caller(request).scope])
         found = await patiently(reader.analyze(record, findings, others, hidden))
         found = replace(found, results=await patiently(with_ranking(found.results, reader, record)))
-        seals, (attention, receipts), done = await asyncio.gather(
+        seals, (attention, receipts, unconfirmed), done = await asyncio.gather(
             patiently(reader.seals(record.name, record.clusters())),
             attention_to(record, not found.results.running, caller(request).scope),
             events(meta, catalog, record, admin=False),
         )
         return await asyncio.to_thread(
-            overview, found, record, now_us(), seals.late, attention, done, receipts
+            overview, found, record, now_us(), seals.late, attention, done, receipts, unconfirmed
         )
 
     @open_to_teams

@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from switchback import formats
 from switchback.ledger.shards import cluster_of, shard_for
-from switchback.segments.layout import possible_homes, region_of
+from switchback.segments.layout import Layout, possible_homes, region_of
 from switchback.segments.store import Peer
 from switchback.server.catalog.scope import Scope
 from switchback.server.placement.heartbeat import Member
@@ -95,6 +95,17 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def owners_of(self, cluster: str) -> dict[str, Member | None]:
         """By shard."""
         return {shard: self.owner(shard) for shard in self.shards_of(cluster)}
+
+    def has_working_owner(self, cluster: str) -> bool:
+        """For each of its shards. One at home can claim nothing until servers work in two zones there."""
+        if (home := self.home_of(cluster)) and home in self._unsafe_homes:
+            return False
+        return all(each and each.live for each in map(self.assigned_owner, self.shards_of(cluster)))
+
+    @cached_property
+    def _unsafe_homes(self) -> set[str]:
+        live = [name for name, each in self.servers.items() if each.live]
+        return {name for name, home in Layout.of(self.peers.values()).homes.items() if not home.is_safe(live)}
 
     def assigned_owner(self, shard: str) -> Member | None:
         if self.overflows and shard not in self.owners:

@@ -32,15 +32,22 @@ def receipts_of(
         clusters = {name for name in clusters if any(pause.covers(name) for pause in pauses)}
     elif record.halted_us is not None and now_us < record.halted_us + _NEWS_US and not record.loss:
         found = exposures_of(catalog, record, reports)
+    elif record.open_pauses and now_us < record.end_us + _NEWS_US and record.state(now_us) == "finished":
+        clusters = {name for name in clusters if any(pause.covers(name) for pause in record.open_pauses)}
+        found = exposures_of(catalog, record, reports)
+        if not (found := [each for each in found if each.cluster in clusters and each.kind != "cluster"]):
+            return "", []
     else:
         return "", []
     noun = "paused cluster" if pauses else "cluster"
+    others = len(clusters_within(record, scope) - clusters)
+    rest = f" The pause leaves out {count(others, 'other cluster')}." * bool(others)
     named = {name for each in found for name in ([each.cluster] if each.cluster else clusters)}
     if named:
         own = sorted(filter(scope.covers, named))
         share = f"{len(own):,} of {count(len(clusters), noun)}: " * (len(clusters) > 1)
         places = [f"{share}{listed(own)}"] * bool(own) + [BEYOND] * (len(own) < len(named))
-        return f"Control is not confirmed in {', nor in '.join(places)}.", own
+        return f"Control is not confirmed in {', nor in '.join(places)}.{rest}", own
     if len(clusters) == 1:
-        return f"All of {listed(clusters)} is on control.", []
-    return f"All {count(len(clusters), noun)} are on control.", []
+        return f"All of {listed(clusters)} is on control.{rest}", []
+    return f"All {count(len(clusters), noun)} are on control.{rest}", []

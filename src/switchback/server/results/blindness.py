@@ -51,7 +51,11 @@ def watch_healths_of(shard: OwnedShard) -> Iterator[WatchHealth]:
     for name, tallies in by_experiment.items():
         first, closed = tallies[0].plan, ledger.last_read.get(name)
         due_us = first.start_us + min(FIRST_LOOK_US, (first.end_us - first.start_us) // 2)
-        due = closed is not None or any(e.watermark_us >= due_us for e in state.roster.streams.values())
+        if (
+            closed is not None
+        ):  # But it may have been sealed without its nodes, which says nothing of metrics.
+            due_us = min(first.start_us, state.at_us - (first.end_us - first.start_us))
+        due = any(each.watermark_us >= due_us for each in state.roster.streams.values())
         read = set(closed or ()).union(*(tally.read_metrics() for tally in tallies))
         if not read.issuperset(first.metrics):  # Only then, since it tallies the latest rows apart for each.
             read = read.union(*(ledger.updated(each).read_metrics() for each in tallies))

@@ -16,6 +16,7 @@
     { name: "after the halt", alpha: 0.3, withdrawn: true },
     { name: "sealed, with no node", key: "no node", alpha: 0.22, mark: "empty" },
     { name: "suspended or paused, so it ran control for a time", key: "suspended or paused", alpha: 1, mark: "paused", withdrawn: true },
+    { name: "told to run control, but it may still be on treatment", key: "may be on treatment", alpha: 1, mark: "missing", doubted: true },
   ];
   const SEALED = 3;
   const A = "a".charCodeAt(0);
@@ -32,7 +33,7 @@
   const clamp = (value, low, high) => Math.max(low, Math.min(high, value));
 
   // A block whose treatment was withdrawn takes control's colour.
-  const served = (code) => ARMS[STATES[code >> 1].withdrawn ? 0 : code & 1];
+  const served = (code) => ARMS[STATES[code >> 1].withdrawn ? 0 : STATES[code >> 1].doubted ? 1 : code & 1];
 
   function add(parent, tag, className = "", fields = {}) {
     return parent.appendChild(Object.assign(document.createElement(tag), { className }, fields));
@@ -361,7 +362,7 @@
       const [code, block] = [this.code(cell), this.first + cell.column];
       const start = new Date((Number(this.dataset.startUs) + block * this.dataset.blockUs) / 1000);
       const arm = this.candidateNames?.[this.candidates[cell.row][cell.column]] ?? ARMS[code & 1];
-      const planned = code > 0 && code & 1 && STATES[code >> 1].withdrawn ? "scheduled for " : "";
+      const planned = code > 0 && ((code & 1 && STATES[code >> 1].withdrawn) || STATES[code >> 1].doubted) ? "scheduled for " : "";
       const what = code < 0 ? "not in the experiment" : `${planned}${arm}, ${STATES[code >> 1].name}`;
       const why = this.leftOut.find(([from, end]) => from <= block && block < end)?.[2];
       return `${this.clusters[cell.row]}, block ${block}: ${what}${why ? `, left out (${why})` : ""} · ${start.toISOString().slice(0, 19).replace("T", " ")} UTC`;
