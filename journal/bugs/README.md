@@ -55,6 +55,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A command on S3 could abort after its work](command-aborts-after-its-work.md)
 - [A command needed a temporary folder, and its failure lost its cause](command-output-stood-in-the-way.md)
 - [The pods of a ConfigMap never reached control](config-map-pods-never-reach-control.md)
+- [A confirmed halt was later called unheard](confirmed-halt-is-called-unheard.md)
 - [An export that came through two Collectors was counted twice](copies-through-two-collectors.md)
 - [Lost summaries, damage inside etcd, and other corners](corners-of-the-servers.md)
 - [A counter named X_count had the counter X added to it](count-selector-adds-a-counter.md)
@@ -158,6 +159,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [After a restore, `halt` exited with 0 while the fleet ran treatment](halt-after-a-restore.md)
 - [A confirmed halt was named again while its successor changed the same setting](halt-blamed-for-its-successor.md)
 - [A halt gave `--apply` only some settings, and the manual's script deleted the rest](halt-deletes-a-setting.md)
+- [The manual's halt file did nothing to a relay's clients](halt-file-misses-a-relay.md)
 - [`halt` forgets a server, or waits for a hung `--read`](halt-forgets-a-target.md)
 - [`halt` gave no time to an owner that changed late in its wait](halt-gave-a-late-owner-no-time.md)
 - [A halt that waited for a rebuild erased the run's seals](halt-in-a-rebuild-erases-seals.md)
@@ -289,6 +291,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One credential's clusters took every shard](one-credential-takes-every-shard.md)
 - [The ask of a child that served one job was forgotten](one-job-child-s-ask-is-lost.md)
 - [A server with one bad link took a healthy server's vote away](one-launcher-unseats-a-healthy-member.md)
+- [One long pause hid eight others](one-long-pause-hides-the-others.md)
 - [One vanished node stopped every acknowledgement in its cluster](one-lost-node-stops-its-cluster.md)
 - [One odd `unit` froze the agent](one-odd-unit-freezes-the-agent.md)
 - [One stray value, or many infinite ones, blinded the harm watch](one-value-blinded-the-watch.md)
@@ -303,6 +306,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The page disagreed with the seals](page-disagreed-with-the-seals.md)
 - [The page and `status` said things that were not so](page-false-statements.md)
 - [The page and the first line said untrue things beside a verdict](page-misstated-a-verdict.md)
+- [The page said that a cluster ran control while it was on treatment](page-says-control-over-treatment.md)
 - [A partial halt was dated by one server's wall clock](partial-halt-dated-by-wall-clock.md)
 - [A driver that stood alone for a moment used up another cache's place](passing-driver-takes-a-place.md)
 - [Returning harm was waited out for longer than a block](patience-outlasted-short-blocks.md)
@@ -344,6 +348,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`rebuild` did not miss the packs of a short last start](rebuild-misses-a-whole-start.md)
 - [A rebuild took a history that had been given up](rebuild-takes-an-abandoned-history.md)
 - [A rebuild passed over a damaged copy, and undid a revocation](rebuild-undoes-a-revocation.md)
+- [After a storm of alerts, `pause` and `halt` blamed a healthy node](receipts-run-out.md)
 - [The manual's recipe called LFU worse where it gains 5.7 points](recipe-calls-lfu-worse.md)
 - [Rows that are evaluated at one agent and recorded at another count as lacking the arm](record-at-another-agent-is-unasked.md)
 - [`recover` claimed a quorum that never came](recover-claims-a-quorum.md)
@@ -398,6 +403,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A retried edit undid one that was made in between](retried-edit-undoes-another.md)
 - [A retry to another agent counts as a death](retry-elsewhere-is-a-death.md)
 - [A callback that returned a coroutine counted as applied](returned-coroutine-counts-as-applied.md)
+- [A server that returned backdated a pause](returning-server-backdates-a-pause.md)
 - [A reused seed address made the agent drive another deployment](reused-seed-address.md)
 - [A record call that was written anew counted again at another agent](rewritten-call-counts-twice.md)
 - [A ring of blocked calls stops all acknowledgements](ring-of-blocked-calls.md)
@@ -469,6 +475,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Suspended time counted as treatment, so harm shipped after an outage](suspended-time-diluted-harm.md)
 - [Harmful experiments that were suspended together kept excusing each other](suspended-together.md)
 - [A run that was suspended throughout was told to fix its recording](suspension-blamed-the-recording.md)
+- [A suspension did not reach a cluster whose home was down](suspension-misses-a-home-that-is-down.md)
 - [Harm ran on when the watch changed servers](takeover-lost-harm.md)
 - [A team's halt exited with 0 over another team's treatment](teams-halt-vouches-for-others.md)
 - [Teams saw other teams' words, and not their own cluster's treatment](teams-see-too-much-and-too-little.md)

@@ -58,7 +58,7 @@ def _obeyed(pause: Pause, record: ExperimentRecord, panel: Panel) -> Iterator[Pa
     if back == waited.stop or not tallies.confirmed[:, back - waited.start :].any():
         yield pause
         return
-    yield replace(pause, until_us=grid.start_of(back))
+    yield replace(pause, until_us=max(grid.start_of(back), pause.from_us + 1))
     if pause.until_us is None or pause.until_us > stored_us:
         yield replace(pause, from_us=stored_us)
 
