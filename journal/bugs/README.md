@@ -313,6 +313,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`pause --all` took 22 s to commit with 100 experiments](pause-all-commits-one-by-one.md)
 - [`pause --all` overlooked a cache that an ended experiment had left on treatment](pause-all-overlooks-what-has-ended.md)
 - [`pause --all` failed after an experiment's planned end](pause-fails-after-a-planned-end.md)
+- [In an upgrade, `pause` said only "404: Not Found", and took effect later](pause-in-an-upgrade-says-404.md)
 - [A server's pause was made up twice](pause-is-made-up-twice.md)
 - [A pause on control put made-up values in every quantile](pause-on-control-made-up-quantiles.md)
 - [Pausing a harmful experiment halts a harmless neighbour](paused-culprit-halts-its-neighbour.md)

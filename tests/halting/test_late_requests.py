@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
-from switchback.cli.client import Client
+from switchback.cli.client import Client, NoServerError
 from switchback.config import ClientConfig
 from switchback.http_client import WAITED
 from switchback.schedule.pauses import Pause
@@ -139,3 +139,18 @@ async def test_only_the_latest_resumes_are_remembered(monkeypatch):
         await seen(request, "earlier")
     assert len(world.install.metadata.read(resumes.RESUMES)) == 3
     assert [await seen(request, "later") for request in "cde"] == [{"earlier"}] * 3
+
+
+def test_a_server_that_has_no_such_route_does_not_speak_for_one_that_holds_the_stop(monkeypatch):
+    @contextmanager
+    def request(_, server, *__):
+        is_old = "old" in server
+        answer = b'{"error": "404: Not Found"}' if is_old else b'{"error": "It holds."}'
+        yield Mock(status=404 if is_old else 503, read=lambda: answer, getheader=lambda _: None)
+
+    monkeypatch.setattr(Client, "_request", request)
+    monkeypatch.setattr(ClientConfig, "tls", lambda _: None)
+    config = ClientConfig(ingest=(), api=("https://old:1", "https://new:1"), authority="", admin_token="t")
+    with pytest.raises(NoServerError, match="Finish the upgrade") as raised:
+        Client(config, patience_s=0).call("POST", "/v1/pause", token="t", urgent=True)
+    assert list(raised.value.answers) == ["https://new:1"]

@@ -44,6 +44,9 @@ class _Problem(msgspec.Struct):
     error: str
 
 
+_NO_SUCH_ROUTE = "404: Not Found"
+
+
 class NoServerError(UnavailableError):
     """No server could do what was asked."""
 
@@ -180,6 +183,11 @@ class Client:
                         sent = True
                     continue
                 status, answer = reply
+                if (
+                    urgent and status == 404 and _message(status, answer) == _NO_SUCH_ROUTE
+                ):  # Another server may hold the stop.
+                    problems[server] = "its release cannot do this. Finish the upgrade, or use `halt`."
+                    continue
                 if status != 503:
                     self._servers = [server, *(other for other in self._servers if other != server)]
                     return status, answer

@@ -41,9 +41,8 @@ def routes(catalog: Catalog, reader: Reader, stand_ins: StandIns) -> list[web.Ro
         return ours if ours and ours.encode() == theirs else decode_record(theirs)
 
     async def verdict(request: web.Request) -> web.Response:
-        record = history_of(msgspec.json.decode(await request.read(), type=Question))
-        await catalog.read()  # Its server may know of a credential that is newer than this copy.
-        others, hidden = beside(record, catalog, readers_of(catalog))
+        record = history_of(question := msgspec.json.decode(await request.read(), type=Question))
+        others, hidden = beside(record, catalog, {*readers_of(catalog), *question.readers})
         find = partial(reader.analyze, record, results, others, hidden)
         return json_response(await judged_or_failed(record.name, stand_ins.current(record, hidden, find)))
 

@@ -4,13 +4,14 @@ Each answer comes as a line of JSON when it is ready, so a slow experiment holds
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Literal, TypeVar
 
 import msgspec
 
 from switchback.errors import UnavailableError
 from switchback.schedule.versions import ExperimentRecord
+from switchback.server.catalog.scope import Scope
 
 T = TypeVar("T")
 Kind = Literal["basis", "exclusions", "verdict"]
@@ -20,10 +21,12 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
     kind: Kind
     experiment: str
     record: msgspec.Raw
+    readers: tuple[Scope, ...] = ()
+    """Of a verdict's headline. The server may know of a credential that is newer than its reader's copy."""
 
     @classmethod
-    def of(cls, kind: Kind, record: ExperimentRecord) -> "Question":
-        return cls(kind, record.name, msgspec.Raw(record.encode()))
+    def of(cls, kind: Kind, record: ExperimentRecord, readers: Iterable[Scope] = ()) -> "Question":
+        return cls(kind, record.name, msgspec.Raw(record.encode()), tuple(readers))
 
 
 class Answer(msgspec.Struct, frozen=True, array_like=True):

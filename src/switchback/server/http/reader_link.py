@@ -33,7 +33,7 @@ from switchback.server.http.questions import Question, Questions
 from switchback.server.placement.heartbeat import Member
 from switchback.server.results.briefs import Basis, Judged
 from switchback.server.results.outliving import outliving
-from switchback.server.results.team_view import for_its_readers
+from switchback.server.results.team_view import for_its_readers, readers_of
 from switchback.service.bodies import read_body
 
 T = TypeVar("T")
@@ -94,7 +94,7 @@ class ReaderLink:
         return for_its_readers(await self._questions.ask("basis", record, Basis), record, self._catalog)
 
     async def verdict(self, record: ExperimentRecord) -> Judged:
-        question = msgspec.json.encode(Question.of("verdict", record))
+        question = msgspec.json.encode(Question.of("verdict", record, readers_of(self._catalog)))
         return await self._where_dealt(record.name, partial(self._ask, "findings/verdict", question, Judged))
 
     async def exclusions(self, record: ExperimentRecord) -> list[Concern]:
