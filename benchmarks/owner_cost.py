@@ -13,6 +13,7 @@ import argparse
 import asyncio
 import datetime
 import gc
+import itertools
 import json
 import tempfile
 import time
@@ -38,6 +39,7 @@ from switchback.ledger.seal import Seal
 from switchback.log.chain import Head, LogWriter
 from switchback.metadata.sqlite import SqliteMeta
 from switchback.schedule.files import parse_experiment
+from switchback.schedule.plan import BlockPlan
 from switchback.segments.pack import new_name
 from switchback.segments.replicated.heap import keep_freed_buffers
 from switchback.segments.store import Lane, PackGroup, Ref
@@ -91,10 +93,13 @@ class Relay:
 
     def __init__(self, cluster: str, number: int, rounding: Rounding, sizes: Counter[str]) -> None:
         stream = blake3(f"{cluster}{number}".encode()).hexdigest(16)
-        self.sender = Sender(Hello(1, "", cluster, stream, f"relay-{number}", "app", 0, 0), START_US)
-        self.called_us, self.host = START_US, SimpleNamespace(detach=lambda _: None)
+        self.call(Hello(1, "", cluster, stream, f"relay-{number}", "app", 0, 0))
         self._rounding, self._sizes, self._seq = rounding, sizes, 0
         self._under_way: tuple[tuple[Stamp, ...], int] = (), 0
+
+    def call(self, hello: Hello) -> None:
+        self.sender = Sender(hello, START_US)
+        self.called_us, self.host = START_US, SimpleNamespace(detach=lambda _: None)
 
     def reply(self, *messages: Any, **_: object) -> None:
         self._sizes["replies"] += sum(len(encode_frame(each)) for each in messages if each is not None)
@@ -165,9 +170,9 @@ def experiment_text(options: argparse.Namespace, clusters: list[str], number: in
     return text.replace("0.99]", '0.99], precision = "0.1%"').encode()
 
 
-def spans_of(owned: OwnedShard, from_us: int, to_us: int) -> tuple[list[Any], tuple[int, ...]]:
+def spans_of(plans: list[BlockPlan], from_us: int, to_us: int) -> tuple[list[Any], tuple[int, ...]]:
     """When each group of a batch begins, with its stamps, and how long each lasts."""
-    plans = sorted(owned.state.open_plans(), key=lambda plan: plan.experiment)
+    plans = sorted(plans, key=lambda plan: plan.experiment)
     edges_us = sorted({from_us, *(plan.start_us for plan in plans if from_us < plan.start_us < to_us)})
     spans, lengths_us = [], []
     for at_us, until_us in pairwise([*edges_us, to_us]):
@@ -189,7 +194,17 @@ class Run:
         self._relays: dict[OwnedShard, list[Relay]] = {}
         self._packs: dict[Lane, str] = {}
         self._digests: list[str] = []
-        self._random, self._looks = Random(1), 0
+        self._random, self._looks, self._offsets = Random(1), 0, itertools.count()
+
+    def timing_parts(self) -> ExitStack:
+        patches = ExitStack()
+        for name, kind, method in (
+            ("batches", Shard, "_take_messages"),
+            ("seals", Shard, "_seal"),
+            ("checkpoints", Ledger, "checkpoint"),
+        ):
+            patches.enter_context(patch.object(kind, method, self.watch.timing(name, getattr(kind, method))))
+        return patches
 
     async def run(self) -> str:
         """Return the digest."""
@@ -231,7 +246,7 @@ class Run:
             await catalog.create(parse_experiment(text, "benchmark").experiment)
         self._now_us = START_US
         await catalog.refresh()
-        owner = SimpleNamespace(server_token="", catalog=catalog, clock=clock, pace=Pace(clock))
+        owner = self._owner = SimpleNamespace(server_token="", catalog=catalog, clock=clock, pace=Pace(clock))
         owner.redial_us = owner.gather_us = 0
         for cluster in clusters:
             owned = self._shards[cluster] = OwnedShard(cluster, cast(Any, owner))
@@ -244,7 +259,7 @@ class Run:
 
     def _send(self, owned: OwnedShard, samples: Samples, second: int) -> None:
         every_s = self._options.every
-        spans, lengths_us = spans_of(owned, self._now_us - every_s * SECOND_US, self._now_us)
+        spans, lengths_us = spans_of(owned.state.open_plans(), self._now_us - every_s * SECOND_US, self._now_us)
         for number, relay in enumerate(self._relays[owned], second):
             if second >= every_s and number % every_s == 0:
                 sample, open_ = samples.get(lengths_us, number), self._random.randint(20, 45)
@@ -252,19 +267,17 @@ class Run:
             if number % RENEW_S == 0:
                 owned.receive(cast(Any, relay), Renew(can_wait=True))
 
-    def _step(self, owned: OwnedShard, second: int) -> Ready:
+    def _step(self, owned: OwnedShard, second: float, budget_bytes: int = 1 << 25) -> Ready:
         shard = cast(Shard, owned.held)
         with self.watch.part("steps"):
-            ready = cast(Ready, shard.step(self._now_us, second * SECOND_US, 1 << 25, ()))
+            ready = cast(Ready, shard.step(self._now_us, int(second * SECOND_US), budget_bytes, ()))
             lanes = shard.lanes(ready.draft) if ready.draft else []
         if draft := ready.draft:
             for lane in lanes:
                 self._packs.setdefault(lane, new_name("raw", self._random, PackGroup(0, lane)))
             packs = [self._packs[lane] for lane in lanes]
-            raw = [
-                Ref(name, second, len(data), bytes(32)) for name, data in zip(packs, draft.raw, strict=True)
-            ]
-            kept = [Ref(packs[0], second, len(data), bytes(32)) for data in draft.kept]
+            raw = list(map(self._store, packs, draft.raw))
+            kept = [self._store(packs[0], data) for data in draft.kept]
             shard.log.committed(shard.log.move(draft, raw, kept).head, 1, self._now_us)
             self.sizes["steps"] += len(draft.raw[0])
             self.sizes["checkpoints"] += sum(map(len, draft.raw[1:]))
@@ -273,6 +286,9 @@ class Run:
         self.rows += ready.delivered
         self._digests += (each.digest() for each in ready.reports if isinstance(each, Seal))
         return ready
+
+    def _store(self, pack: str, data: bytes) -> Ref:
+        return Ref(pack, next(self._offsets), len(data), bytes(32))
 
     def _look(self, health: WatchHealth, second: int) -> None:
         """Each watch that has an experiment asks, and so does the time keeper's."""
@@ -286,15 +302,10 @@ class Run:
 
 
 async def measure(options: argparse.Namespace, count: int) -> None:
-    with tempfile.TemporaryDirectory() as folder, ExitStack() as patches:
+    with tempfile.TemporaryDirectory() as folder:
         run = Run(options, count, meta := SqliteMeta(f"{folder}/meta.sqlite"))
-        for name, kind, method in (
-            ("batches", Shard, "_take_messages"),
-            ("seals", Shard, "_seal"),
-            ("checkpoints", Ledger, "checkpoint"),
-        ):
-            patches.enter_context(patch.object(kind, method, run.watch.timing(name, getattr(kind, method))))
-        digest = await run.run()
+        with run.timing_parts():
+            digest = await run.run()
         await meta.close()
     parts_ns = {name: each / run.rows * 1e9 for name, each in sorted(run.watch.spent_s.items()) if name}
     print(
