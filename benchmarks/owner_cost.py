@@ -259,7 +259,9 @@ class Run:
 
     def _send(self, owned: OwnedShard, samples: Samples, second: int) -> None:
         every_s = self._options.every
-        spans, lengths_us = spans_of(owned.state.open_plans(), self._now_us - every_s * SECOND_US, self._now_us)
+        spans, lengths_us = spans_of(
+            owned.state.open_plans(), self._now_us - every_s * SECOND_US, self._now_us
+        )
         for number, relay in enumerate(self._relays[owned], second):
             if second >= every_s and number % every_s == 0:
                 sample, open_ = samples.get(lengths_us, number), self._random.randint(20, 45)

@@ -10,11 +10,13 @@ T = TypeVar("T")
 
 
 async def first_answer(
-    asks: Sequence[Callable[[], Awaitable[T]]], patience_s: float, timeout_s: float
+    asks: Sequence[Callable[[], Awaitable[T]]], patience_s: float, timeout_s: float, *, turns: int = 0
 ) -> tuple[int, T]:
     """Return the first answer, and the index of its ask.
 
     The next ask starts when one raises UnavailableError, or after `patience_s`. Earlier ones go on.
+    A busy caller is itself slow to see an answer, and more asks would only make it busier. So it then
+    waits for `turns` more turns of its loop, which take no time in an idle one.
     """
 
     async def run(index: int) -> tuple[int, T]:
@@ -36,6 +38,9 @@ async def first_answer(
                 started += 1
                 wait_s = min(wait_s, patience_s)
             await asyncio.wait(running, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+            for _ in range(turns):
+                if not any(task.done() for task in running):
+                    await asyncio.sleep(0)
             for task in [task for task in running if task.done()]:
                 running.remove(task)
                 try:

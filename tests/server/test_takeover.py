@@ -2,10 +2,13 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 
 import pytest
 
 from switchback.log import chain
+from switchback.segments.replicated import disks
+from switchback.segments.store import Ref
 from switchback.server.placement.health import Health
 from switchback.wire.messages import Ack, Refuse, Welcome
 from tests.server.clients import CLUSTER, RawClient, started
@@ -93,3 +96,20 @@ async def test_a_tail_is_read_whole_and_in_order_in_few_round_trips(monkeypatch)
         stop = head.checkpoint and (await chain.read_chapter(server.store, head.checkpoint)).segments[-1]
         before = [(await chain.read_segment(server.store, ref)).previous for ref in refs]
         assert [*before, head.tail] == [stop, *refs]
+
+
+@pytest.mark.parametrize(("takes_turns", "asked"), [(5, ["own"]), (100, ["own", "peer"])])
+@simulated
+async def test_a_reader_that_is_only_busy_itself_asks_no_second_server(takes_turns, asked):
+    calls = []
+
+    async def read(name):
+        calls.append(name)
+        await asyncio.sleep(disks.GET_PATIENCE_S + 0.001 * (name == "peer"))
+        for _ in range(takes_turns):
+            await asyncio.sleep(0)
+        return b""
+
+    ref = Ref("raw-" + "0" * 32, 0, 0, bytes(32))
+    assert await disks.first_good_copy(ref, [partial(read, "own"), partial(read, "peer")]) == (0, b"")
+    assert calls == asked

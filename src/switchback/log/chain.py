@@ -284,8 +284,12 @@ async def step_refs(store: SegmentStore, chapter: Chapter, is_gone: Callable[[Re
 
 async def read_tail(store: SegmentStore, head: Head) -> list[tuple[Ref, Step]]:
     """The steps after the head's checkpoint, oldest first."""
-    before = (await read_chapter(store, head.checkpoint)).segments if head.checkpoint else []
-    return await _read_back(store, head.tail, before[-1] if before else None)
+    before = await read_chapter(store, head.checkpoint) if head.checkpoint else None
+    return await _read_back(store, head.tail, _last_of(before))
+
+
+def _last_of(chapter: Chapter | None) -> Ref | None:
+    return chapter.segments[-1] if chapter and chapter.segments else None
 
 
 async def _read_back(store: SegmentStore, ref: Ref | None, stop: Ref | None) -> list[tuple[Ref, Step]]:
@@ -425,15 +429,15 @@ class LogWriter:
 
     async def find_end(self, store: SegmentStore) -> list[tuple[Ref, Step]]:
         """Learn what the next step must follow. Returns the steps since the checkpoint."""
-        tail = await read_tail(store, self.head)
+        before = await read_chapter(store, self.head.checkpoint) if self.head.checkpoint else None
+        tail = await _read_back(store, self.head.tail, _last_of(before))
         self._chapter = [ref for ref, _ in tail]
         large = (
             ref for ref, step in tail if any(isinstance(r, Withdraw | TallyRecalled) for r in step.records)
         )
         self._in_parts = [ref for ref in large if parts_in(await store.get(ref))]
         self._homes = self.head.homes().union(home_of(ref.pack) for ref in self._chapter)
-        if self.head.checkpoint:
-            before = await read_chapter(store, self.head.checkpoint)
+        if before:
             self._chapter_at_us, self._repeated = before.at_us, before.repeated
         self._chapter_at_us = max([self._chapter_at_us, *(step.at_us for _, step in tail)])
         return tail

@@ -25,6 +25,8 @@ from switchback.segments.replicated.writer import SLOWEST_BYTES_PER_S, Writer
 from switchback.segments.store import FIRST_GROUP, Losses, PackGroup, Peer, Ref, SegmentKind
 
 GET_PATIENCE_S = 0.1
+GET_TURNS = 16
+"""Of the caller's own loop, which a read takes however quick its server is."""
 GET_TIMEOUT_S = 4.0
 USUAL_BYTES_PER_S = 50 << 20
 SLOW_DISK_S = 5.0
@@ -207,7 +209,7 @@ async def first_good_copy(ref: Ref, asks: Sequence[Ask]) -> tuple[int, bytes]:
     patience_s = GET_PATIENCE_S + ref.size / USUAL_BYTES_PER_S
     timeout_s = GET_TIMEOUT_S + ref.size / SLOWEST_BYTES_PER_S
     try:
-        return await first_answer(asks, patience_s, timeout_s)
+        return await first_answer(asks, patience_s, timeout_s, turns=GET_TURNS)
     except UnavailableError as error:
         raise UnavailableError(f"cannot read {ref.pack} at offset {ref.offset}: {error}") from error
 

@@ -122,7 +122,8 @@ class CommitLoop:
                 lapses = -1
                 await asyncio.sleep(EARLY_GAP_US / SECOND_US)
                 continue
-            shards, asking = list(self._owned.shards.values()), self._pace.begin()
+            is_tick = began_us >= self.tick_us - _TIMER_ERROR_US
+            shards, asking = list(self._owned.shards.values()), self._pace.begin(is_tick=is_tick)
             if began_us - last_us <= OUTAGE_US or lapses == self._health.lapses:
                 worked_us += min(began_us - last_us, OUTAGE_US)
             else:
@@ -131,7 +132,7 @@ class CommitLoop:
                         owned.held.resume()
             self._owned.lag.note_cycle(began_us - last_us, was_behind=self._behind or was_slow)
             last_us, lapses = began_us, self._health.lapses
-            if began_us >= self.tick_us - _TIMER_ERROR_US:
+            if is_tick:
                 self.tick_us = began_us + until_tick_us(self._time.now())
             else:
                 shards = [owned for owned in shards if owned in asking]

@@ -29,8 +29,8 @@ from switchback.wire.messages import Close, Hello, Refuse, Renew, Send, Welcome
 
 _CLAIMS_AT_ONCE = 64
 """They share one connection to etcd, which must answer all of them within a second."""
-_REPLAYS_AT_ONCE = 4
-"""Each holds a chapter of its log in memory."""
+_REPLAYS_AT_ONCE = 16
+"""Each holds a chapter of its log in memory, and spends most of its time waiting for the next link."""
 
 log = logging.getLogger(__name__)
 
