@@ -193,7 +193,8 @@ class Run:
         self._shards: dict[str, OwnedShard] = {}
         self._relays: dict[OwnedShard, list[Relay]] = {}
         self._packs: dict[Lane, str] = {}
-        self._digests: list[str] = []
+        self._seals: list[tuple[int, str]] = []
+        """Each block's end, and its digest."""
         self._random, self._looks, self._offsets = Random(1), 0, itertools.count()
 
     def timing_parts(self) -> ExitStack:
@@ -232,11 +233,12 @@ class Run:
                     pass
             with self.watch.part("watch"):
                 self._look(health, second)
+        digests = [digest for _, digest in self._seals]
         for owned in self._shards.values():
             ledger = cast(Shard, owned.held).ledger
-            self._digests.append(repr([sorted(each.long_requests.items()) for each in ledger.tallies()]))
-            self._digests += (ledger.seal(*plan.place).digest() for plan in owned.state.open_plans())
-        return blake3("".join(self._digests).encode()).hexdigest(6)
+            digests.append(repr([sorted(each.long_requests.items()) for each in ledger.tallies()]))
+            digests += (ledger.seal(*plan.place).digest() for plan in owned.state.open_plans())
+        return blake3("".join(digests).encode()).hexdigest(6)
 
     async def _set_up(self) -> None:
         options, catalog, clock = self._options, self._catalog, SystemClock()
@@ -286,7 +288,7 @@ class Run:
         with self.watch.part("answers"):
             owned.answer(ready, Welcome(("a:1",)))
         self.rows += ready.delivered
-        self._digests += (each.digest() for each in ready.reports if isinstance(each, Seal))
+        self._seals += ((each.plan.end_us, each.digest()) for each in ready.reports if isinstance(each, Seal))
         return ready
 
     def _store(self, pack: str, data: bytes) -> Ref:

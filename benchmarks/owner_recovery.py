@@ -69,8 +69,11 @@ class Recovery(Run):
         gc.freeze()
         for owned in list(self._shards.values()):
             await self._take_over(owned)
-        await self._drain(end_s)
-        return blake3("".join(sorted(self._digests)).encode()).hexdigest(6)
+        reported_us = self._now_us - (options.every + 1) * SECOND_US
+        await self._drain(end_s, reported_us)
+        digests = sorted(digest for end_us, digest in self._seals if end_us <= reported_us)
+        self.counts["seals"] = len(digests)
+        return blake3("".join(digests).encode()).hexdigest(6)
 
     def _store(self, pack: str, data: bytes) -> Ref:
         self._segments[ref := super()._store(pack, data)] = data
@@ -104,10 +107,9 @@ class Recovery(Run):
                 relay.call(relay.sender.hello)
                 owned.attach(cast(Any, relay))
 
-    async def _drain(self, end_s: int) -> None:
+    async def _drain(self, second: float, reported_us: int) -> None:
         """The ledger's clock stands still until the backlog is in, so that seals do not depend on pace."""
         budget_bytes = int(self._options.budget * (1 << 20)) // len(self._shards)
-        reported_us, second = self._now_us - (self._options.every + 1) * SECOND_US, float(end_s)
         while waiting := [each for each in self._shards.values() if self._is_behind(each, reported_us)]:
             for owned in waiting:
                 with self.watch.part("receiving"):
@@ -149,10 +151,13 @@ def main() -> None:
     numbers = {"experiments": 10, "outage": 60, "shards": 8, "streams": 250, "rows": 10_000, "every": 10}
     for name, value in (numbers | {"block": 1200, "budget": 2 * limits.BUDGET_BYTES / (1 << 20)}).items():
         parser.add_argument(f"--{name}", type=type(value), default=value)
+    parser.add_argument("--room", type=int, default=limits.OPEN_SUMMARIES, help="for overdue summaries")
     parser.set_defaults(aligned=True, young=True)
     keep_freed_buffers()
     gc.set_threshold(20_000)
-    asyncio.run(measure(parser.parse_args()))
+    options = parser.parse_args()
+    limits.OPEN_SUMMARIES = options.room
+    asyncio.run(measure(options))
 
 
 if __name__ == "__main__":

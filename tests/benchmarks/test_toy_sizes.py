@@ -40,6 +40,7 @@ TOYS = {
     "log_walk": "--chapters 20",
     "main_job": "--clusters 2 --nodes 4 --rate 1000 --seconds 5 --block 2 --cache-keys 1000 --no-kill",
     "owner_cost": "--experiments 1 3 --shards 1 --streams 2 --rows 2000 --block 20",
+    "owner_recovery": "--experiments 2 --shards 1 --streams 2 --rows 2000 --block 20",
     "middleware": "--experiments 2 --rounds 1",
     "quiet_reads": "--clusters 10 --seconds 2",
     "regions": "--servers 3 --clusters 3 --nodes 21 --rate 2000 --ramp 1 --seconds 4 --block 2 --stall 60",

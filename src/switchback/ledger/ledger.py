@@ -199,7 +199,8 @@ class Ledger:
         progress = state.progress[batch.stream]
         shift_us = shift_of(batch, record.shift_us)
         runs = runs_of(batch, planes, shift_us, state.at_us, record, stream.watermark_us)
-        self._visits_bytes += len(state.tallies) * _TALLY_BYTES
+        if batch.cache or batch.deaths or batch.suspensions:  # Those are held against every open block.
+            self._visits_bytes += len(state.tallies) * _TALLY_BYTES
         if not record.is_forwarder:
             self._hear(stream)
             self.greeted.pop(batch.stream, None)
@@ -365,8 +366,8 @@ class Ledger:
 
     def _forget(self) -> None:
         state = self.state
-        state.roster.forget_before(state.open_from_us)
-        state.ports.forget_before(state.open_from_us)
+        state.roster.forget_before(open_from_us := state.open_from_us)
+        state.ports.forget_before(open_from_us)
         self.greeted = {key: times for key, times in self.greeted.items() if key in state.roster.streams}
         self.is_too_old = {key: is_so for key, is_so in self.is_too_old.items() if state.roster.active(key)}
         calls.forget_old(state)

@@ -24,7 +24,6 @@ the last `blind_us` any stream's silence, since a door may have kept it from the
 from collections import Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
 from math import inf
-from operator import attrgetter
 from typing import NamedTuple
 
 from switchback.clock import SECOND_US
@@ -45,6 +44,8 @@ from switchback.timing import (
 
 AWAY_US = 3 * SECOND_US
 """A stream that owes a report and is heard more often than this is catching up."""
+_LAST_STEP_US = max(BATCH_INTERVAL_US + AWAY_US, RECORD_WINDOW_US + NEWBORN_WAIT_US)
+"""So long after a block's end, only its wait for newborn nodes can still need a step."""
 
 
 class Waiting(NamedTuple):
@@ -145,9 +146,12 @@ def next_step_us(state: State, transit_us: int) -> int | None:
     one is still awaited, since each moment that it lies untaken delays the seal.
     """
     next_us: int | None = None
-    for tally in sorted(state.tallies, key=attrgetter("plan.end_us")):
+    long_ago_us = state.at_us - transit_us - _LAST_STEP_US
+    for tally in state.by_end.tallies:
         if next_us and next_us <= tally.plan.end_us:
             break
+        if tally.plan.end_us < long_ago_us and tally.held_until_worked_us <= state.worked_us:
+            continue
         held_us = state.at_us + tally.held_until_worked_us - state.worked_us
         expected_us = _reported_us(tally.plan) + transit_us
         if expected_us <= state.at_us < expected_us + AWAY_US and any(awaited(state, tally.plan)):
@@ -170,9 +174,9 @@ def note_report(state: State, stream: RosterEntry, until_us: float, held_back_us
     The wait runs from the report's arrival, or else a backlog would drain by one wait for each few blocks.
     """
     wait_ends_us = state.worked_us - held_back_us + NEWBORN_WAIT_US
-    for tally in state.tallies:
-        if tally.plan.end_us <= until_us and stream.owes(tally.plan):
-            tally.held_until_worked_us = max(tally.held_until_worked_us, wait_ends_us)
+    for tally in state.by_end.ending(stream.watermark_us, until_us) if stream.ended_us is None else ():
+        if tally.held_until_worked_us < wait_ends_us:
+            tally.held_until_worked_us = wait_ends_us
 
 
 def _soonest_us(state: State, plan: BlockPlan) -> int:

@@ -1,7 +1,10 @@
 """All that a shard's ledger remembers."""
 
+from operator import attrgetter
+
 import msgspec
 
+from switchback.ledger.by_end import ByEnd
 from switchback.ledger.callbacks import Callbacks
 from switchback.ledger.dedupe import DedupeMark
 from switchback.ledger.late import SealedTime
@@ -19,7 +22,7 @@ from switchback.spans import Span, Spans
 from switchback.wire.messages import LateAnswer
 
 
-class State(msgspec.Struct, array_like=True):
+class State(msgspec.Struct, array_like=True, dict=True):
     """A checkpoint is this, encoded."""
 
     format: Format
@@ -76,7 +79,14 @@ class State(msgspec.Struct, array_like=True):
     @property
     def open_from_us(self) -> int:
         """No block that is open, or yet to be opened, starts sooner."""
-        return min((tally.plan.start_us for tally in self.tallies), default=self.at_us)
+        return min(map(attrgetter("plan.start_us"), self.tallies), default=self.at_us)
+
+    @property
+    def by_end(self) -> ByEnd:
+        known: ByEnd | None = self.__dict__.get("_by_end")
+        if known is None or not known.is_of(self.tallies):
+            known = self.__dict__["_by_end"] = ByEnd(self.tallies)
+        return known
 
     def open_plans(self) -> list[BlockPlan]:
         return [tally.plan for tally in self.tallies]

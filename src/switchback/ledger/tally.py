@@ -74,6 +74,9 @@ class MetricTally(msgspec.Struct, array_like=True):
             for key, count in summary.buckets.items():
                 buckets[key] = buckets.get(key, 0) + count
 
+    def copy(self) -> "MetricTally":
+        return MetricTally(self.counts[:], self.invalid[:], list(map(list, self.parts)), self.buckets.copy())
+
     def absorb(self, other: "MetricTally") -> None:
         for index in range(SLICES):
             if other.counts[index] or other.invalid[index]:
@@ -101,6 +104,9 @@ class ExcludedTally(msgspec.Struct, array_like=True):
     def add(self, slice_index: int, summary: Summary) -> None:
         self.counts[slice_index] += summary.valid
         self.parts[slice_index] = add_parts(self.parts[slice_index], summary.parts)
+
+    def copy(self) -> "ExcludedTally":
+        return ExcludedTally(self.counts[:], list(map(list, self.parts)))
 
     def absorb(self, other: "ExcludedTally") -> None:
         for index in range(SLICES):
@@ -255,9 +261,15 @@ class Tally(msgspec.Struct, array_like=True):
         for reason, counts in other.excluded.items():
             self.excluded[reason] = list(map(add, self.excluded.get(reason, _zeros()), counts))
         for name, metric in other.metrics.items():
-            self.metric(name).absorb(metric)
+            if name in self.metrics:
+                self.metrics[name].absorb(metric)
+            else:
+                self.metrics[name] = metric.copy()
         for name, excluded in other.excluded_metrics.items():
-            self.excluded_metric(name).absorb(excluded)
+            if name in self.excluded_metrics:
+                self.excluded_metrics[name].absorb(excluded)
+            else:
+                self.excluded_metrics[name] = excluded.copy()
         for arm, outlasting in other.outlasting.items():
             self.outlasting_under(arm).absorb(outlasting)
         self.recorded += other.recorded

@@ -17,9 +17,11 @@ from switchback.schedule.plan import BlockPlan
 from switchback.schedule.rules import KEEP_RAW_RANGE_US
 from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.store import Lane
-from switchback.timing import seal_delay_us
+from switchback.timing import LATEST_SEAL_US, seal_delay_us
 
 UNKNOWN_KEEPS_S = frozenset({0, KEEP_RAW_RANGE_US[1] // SECOND_US})
+ALWAYS_OVERDUE_US = 2 * LATEST_SEAL_US + 1
+"""After its end, however long a block is."""
 _LATE_LANE_US = 10 * SECOND_US
 """Late batches come in runs, and each change of lane costs a checkpoint."""
 
@@ -45,8 +47,8 @@ def step_lane(
         for name, version in {(plan.experiment, plan.version) for plan in unsealed}
     ] or [0]
     keeps_s += also_s
-    ended = [plan for plan in unsealed if plan.end_us < now_us]
-    return Lane(max(keeps_s), 0 in keeps_s, any(is_overdue(plan, now_us) for plan in ended))
+    is_apart = any(is_overdue(plan, now_us) for plan in unsealed if plan.end_us < now_us)
+    return Lane(max(keeps_s), 0 in keeps_s, is_apart)
 
 
 def chapter_lane(

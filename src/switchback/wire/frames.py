@@ -9,7 +9,7 @@ import msgspec
 from switchback.errors import FormatError
 from switchback.wire.limits import MAX_FRAME_BYTES
 from switchback.wire.messages import Grant, Message, NodeMessage, ServerMessage
-from switchback.wire.replacements import as_sent
+from switchback.wire.replacements import encodable
 
 T = TypeVar("T")
 _length_at = struct.Struct(">I").unpack_from
@@ -31,7 +31,7 @@ def encode_frame(message: Message) -> bytes:
 
 def frame_parts(message: Message) -> tuple[bytes, bytes]:
     """For a writer that joins many frames anyway."""
-    body = msgspec.msgpack.encode(as_sent(message) if type(message) is Grant else message)
+    body = msgspec.msgpack.encode(encodable(message) if type(message) is Grant else message)
     return len(body).to_bytes(4), body
 
 

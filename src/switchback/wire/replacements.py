@@ -34,6 +34,27 @@ def as_sent(grant: Grant) -> Grant:
     )
 
 
+class _Encoded:
+    """The parts of the last grant that were its cluster's, and not its node's. They are nearly all of it."""
+
+    last: tuple[Grant, dict[str, msgspec.Raw]] | None = None
+
+
+def encodable(grant: Grant) -> Grant:
+    """It encodes as `as_sent(grant)` does. A halt or a new owner sends one to each node of a cluster."""
+    like, parts = _Encoded.last or (None, {})
+    if not (
+        like
+        and like.experiments is grant.experiments
+        and like.rounding is grant.rounding
+        and like.replacements is grant.replacements
+    ):
+        sent, shared = as_sent(grant), ("experiments", "rounding", "replacements")
+        parts = {name: msgspec.Raw(msgspec.msgpack.encode(getattr(sent, name))) for name in shared}
+        _Encoded.last = grant, parts
+    return replace(grant, **parts)
+
+
 def as_meant(grant: Grant) -> Grant:
     """With each replacement that this release can read."""
     if not grant.replacements:

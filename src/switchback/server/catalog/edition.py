@@ -14,7 +14,14 @@ Edition = dict[str, Edit]
 """By experiment."""
 
 
-def only_halts(last: Edition, new: Edition) -> tuple[str, ...]:
-    """The experiments that have been halted. Empty if anything else has changed too."""
-    halted = {name: edit._replace(halted=True) for name, edit in last.items() if edit != new.get(name)}
-    return tuple(halted) if last | halted == new else ()
+def only_stops(last: Edition, new: Edition) -> tuple[str, ...]:
+    """The names of the halts and pauses that are new. Empty if anything else has changed too."""
+    if last.keys() != new.keys():
+        return ()
+    stops: list[str] = []
+    for name, edit in last.items():
+        halted, pauses = edit.halted or new[name].halted, sorted({*edit.pauses, *new[name].pauses})
+        if new[name] != edit._replace(halted=halted, pauses=tuple(pauses)):
+            return ()
+        stops += [name] * (halted and not edit.halted) + [each for each in pauses if each not in edit.pauses]
+    return tuple(stops)

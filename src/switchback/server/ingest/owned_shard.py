@@ -33,7 +33,7 @@ from switchback.log.chain import LogWriter
 from switchback.metadata.store import MetaStore
 from switchback.segments.store import SegmentStore
 from switchback.server.catalog.catalog import Catalog
-from switchback.server.catalog.edition import only_halts
+from switchback.server.catalog.edition import only_stops
 from switchback.server.feed_messages import AckSummary, AttachAgain
 from switchback.server.ingest import errands
 from switchback.server.ingest.clones import Clones
@@ -45,7 +45,7 @@ from switchback.server.ingest.senders import Sender, Senders
 from switchback.server.ingest.shard import Ready, Shard
 from switchback.server.ingest.views import ShardView, view_of
 from switchback.server.placement.load import LoadMeter
-from switchback.wire.messages import Close, Grant, Hello, Refuse, Renew, Send, Welcome
+from switchback.wire.messages import Close, ExperimentGrant, Grant, Hello, Refuse, Renew, Send, Welcome
 from switchback.wire.vouch import CacheQuestion
 
 _LOAD_MEMORY_US = 10 * SECOND_US
@@ -53,6 +53,7 @@ _AFTER_FAULT_S = 5
 _FAULT_SHOWN_US = 60 * SECOND_US
 _RETRY_REPLAY_S = 0.5
 _CALLED_AGAIN = Refuse("unavailable", "the stream has connected again", contested=True)
+_Grants = tuple[ExperimentGrant, ...]
 
 log = logging.getLogger(__name__)
 
@@ -125,6 +126,8 @@ class OwnedShard:
         self._edition = owner.catalog.edition(cluster_of(name))
         self._noted_us = 0
         self._question: CacheQuestion | None = None
+        self._expired: tuple[_Grants, frozenset[str], _Grants] = (), frozenset(), ()
+        """The last grants that it withheld some of, those names, and the result, which all nodes share."""
         self._asking = asyncio.Lock()
         secret = f"{cluster_of(name)} {owner.server_token}".encode()
         self._signing_key = blake3(secret, derive_key_context="switchback signing key").digest(16)
@@ -288,13 +291,13 @@ class OwnedShard:
     def follow_catalog(self) -> bool:
         """Return whether the cluster's experiments have changed. Every node then gets a new grant.
 
-        That of a mere halt waits for the next Ack, since the node's door tells it in fewer packets.
+        That of a mere halt or pause waits for the next Ack, since the node's door tells it in fewer packets.
         """
         last, self._edition = self._edition, self._owner.catalog.edition(cluster_of(self.name))
         if last == self._edition:
             return False
         self._note_halts()
-        halts = only_halts(last, self._edition)
+        halts = only_stops(last, self._edition)
         for sender in self.senders.by_stream.values():
             if halts:
                 sender.wants_grant = True
@@ -415,8 +418,10 @@ class OwnedShard:
             names = self.withheld.names
         else:
             return grant
-        experiments = (replace(one, expires_us=0) if one.name in names else one for one in grant.experiments)
-        return replace(grant, experiments=tuple(experiments))
+        if self._expired[0] is not grant.experiments or self._expired[1] != names:
+            expired = (replace(one, expires_us=0) if one.name in names else one for one in grant.experiments)
+            self._expired = grant.experiments, names, tuple(expired)
+        return replace(grant, experiments=self._expired[2])
 
     def _send_grant(self, sender: Sender) -> None:
         self._lines[sender].reply(self._grant(sender))

@@ -63,9 +63,6 @@ class Sender:
         self.queued_bytes -= taken_bytes
         self.taken_bytes += taken_bytes
 
-    def note_batch(self, groups: tuple[Group, ...]) -> None:
-        self.groups = groups
-
 
 class Senders:
     def __init__(self) -> None:

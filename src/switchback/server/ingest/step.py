@@ -85,6 +85,7 @@ class Answer(msgspec.Struct, frozen=True, gc=False):
 class _New(msgspec.Struct, gc=False):
     batch: Batch
     planes: bytes
+    first_us: float
 
 
 class _PendingAnswer(msgspec.Struct, gc=False):
@@ -292,17 +293,16 @@ class StepBuilder:
 
     def _deliver(self, sender: Sender, send: Send, owed: _PendingAnswer) -> int | None:
         """Return the work that it was, or None if the batch must wait."""
-        match self._check(sender.hello, send, owed.mark):
-            case _New(batch, planes):
-                if not self._admit(sender, send, batch, owed):
-                    return None
-                notes = self._fold(sender, send, batch, planes, owed) if self._enrol(sender, owed) else 0
-                return _cost_bytes(send, batch) + len(planes) + notes * _NOTE_COST_BYTES
-            case Batch() as stored:
-                return _cost_bytes(send, stored) if self._owe_answer(sender, send, stored, owed) else None
-            case refusal:
-                owed.last = refusal
-                return len(send.batch)
+        found = self._check(sender.hello, send, owed.mark)
+        if isinstance(found, _New):
+            if not self._admit(sender, send, found, owed):
+                return None
+            notes = self._fold(sender, send, found, owed) if self._enrol(sender, owed) else 0
+            return _cost_bytes(send, found.batch) + len(found.planes) + notes * _NOTE_COST_BYTES
+        if isinstance(found, Batch):
+            return _cost_bytes(send, found) if self._owe_answer(sender, send, found, owed) else None
+        owed.last = found
+        return len(send.batch)
 
     def _check(self, hello: Hello, send: Send, mark: DedupeMark) -> _New | Batch | Refuse:
         """A bare batch is one that the log has already. This changes nothing."""
@@ -323,14 +323,13 @@ class StepBuilder:
             return refusal
         if not is_allowed(batch, self._rounding, state.at_us):
             return Refuse("unavailable", f"batch {seq} is rounded more than an experiment now allows")
-        return _New(batch, planes)
+        return _New(batch, planes, _first_us(batch, send.shift_us))
 
-    def _admit(self, sender: Sender, send: Send, batch: Batch, owed: _PendingAnswer) -> bool:
+    def _admit(self, sender: Sender, send: Send, new: _New, owed: _PendingAnswer) -> bool:
         """Whether this step takes a new batch. If so, it owes the answer."""
-        from_us = _first_us(batch, send.shift_us)
-        if from_us < self._ledger.state.sealed.until_us and not self.keeps_late_rows(int(from_us)):
+        if new.first_us < self._ledger.state.sealed.until_us and not self.keeps_late_rows(int(new.first_us)):
             return False
-        return self._owe_answer(sender, send, batch, owed)
+        return self._owe_answer(sender, send, new.batch, owed)
 
     def _owe_answer(self, sender: Sender, send: Send, batch: Batch, owed: _PendingAnswer) -> bool:
         if not self._owe_answers(sender, owed, batch.seq):
@@ -347,18 +346,20 @@ class StepBuilder:
         """Call it before the ledger has the batch."""
         state, count, watermark_us = self._ledger.state, batch.count, batch.watermark_us
         span_us = min(watermark_us or 0, state.at_us) - state.roster.streams[batch.stream].watermark_us
-        sender.note_batch(batch.groups)
-        sender.meter.add(batch, count, len(send.batch), max(0, span_us))
+        sender.groups = batch.groups
+        sender.meter.add(batch, count, len(send.batch), span_us if span_us > 0 else 0)
         self.delivered += count
         if watermark_us is not None:
             for group in batch.groups:
                 self.values[watermark_us // TRAFFIC_SPAN_US] += group.count * (1 + len(group.metrics))
 
-    def _fold(self, sender: Sender, send: Send, batch: Batch, planes: bytes, owed: _PendingAnswer) -> int:
+    def _fold(self, sender: Sender, send: Send, new: _New, owed: _PendingAnswer) -> int:
         """Give the batch to the ledger and the log. Return for how many blocks it was late."""
-        self._note_old_agent(sender, send, batch)
+        batch, planes, state = new.batch, new.planes, self._ledger.state
+        if batch.cache:
+            self._note_old_agent(sender, send, batch)
         self._meter(sender, send, batch)
-        state, held_back_us = self._ledger.state, sender.held_back_us(self._ledger.state.worked_us)
+        held_back_us = sender.held_back_us(state.worked_us)
         record = Deliver(
             send.batch,
             send.shift_us,
@@ -373,10 +374,12 @@ class StepBuilder:
             record = replace(record, only_for=send.only_for)
         if (most_us := send.watermark_at_most_us) is not None and most_us < (batch.watermark_us or 0):
             record = replace(record, watermark_at_most_us=most_us)
-        if is_repeat(state, batch) or self._is_totalled(record, batch, planes, owed.mark):
+        if (batch.cache and is_repeat(state, batch)) or (
+            new.first_us < self._in_blocks_from_us and self._is_totalled(record, batch, planes, owed.mark)
+        ):
             batch, planes = without_rows(batch, checksum_of(batch, send.batch)), b""
             record = replace(record, batch=msgspec.msgpack.encode(batch))
-        elif may_repeat(state, batch, shift_of(batch, send.shift_us)):
+        elif batch.cache and may_repeat(state, batch, shift_of(batch, send.shift_us)):
             record = replace(record, may_repeat=True)
         self.records.append(record)
         if notes := self._ledger.deliver(record, batch, planes):
@@ -388,8 +391,6 @@ class StepBuilder:
 
     def _is_totalled(self, record: Deliver, batch: Batch, planes: bytes, mark: DedupeMark) -> bool:
         """Add up its rows that are outside every block. Return whether the log can do without all of them."""
-        if _first_us(batch, record.shift_us) >= self._in_blocks_from_us:
-            return False
         state, shift_us = self._ledger.state, shift_of(batch, record.shift_us)
         self._outside = self._outside or Outside(state.blocks_us())
         all_outside = self._outside.add(runs_of(batch, planes, shift_us, state.at_us))

@@ -10,7 +10,8 @@
 import asyncio
 import logging
 from collections.abc import Iterable, Iterator
-from operator import attrgetter
+from itertools import accumulate
+from math import inf
 from typing import TypeVar
 
 from switchback.errors import UnavailableError
@@ -19,7 +20,7 @@ from switchback.ledger.records import TallyArchived, TallyPacked, TallyRecalled
 from switchback.ledger.state import State
 from switchback.ledger.tally import Tally
 from switchback.log import archive
-from switchback.log.lanes import is_overdue
+from switchback.log.lanes import ALWAYS_OVERDUE_US, is_overdue
 from switchback.schedule.plan import BlockPlan
 from switchback.server.ingest import limits
 from switchback.server.ingest.errands import RETRY_S, Errand, ErrandList, Stores, drop
@@ -32,13 +33,18 @@ log = logging.getLogger(__name__)
 
 
 def overdue(state: State) -> list[Tally]:
-    at_us = state.at_us
-    return [each for each in state.tallies if each.plan.end_us < at_us and is_overdue(each.plan, at_us)]
+    """In the order of their ends."""
+    at_us, ending = state.at_us, state.by_end.ending
+    surely_us = at_us - ALWAYS_OVERDUE_US
+    return ending(-inf, surely_us) + [
+        each for each in ending(surely_us, at_us) if is_overdue(each.plan, at_us)
+    ]
 
 
 def is_far_behind(state: State) -> bool:
     """Whether its overdue blocks may be too many for its memory."""
-    return sum(each.plan.summaries() for each in overdue(state)) > limits.OPEN_SUMMARIES
+    totals = accumulate(each.plan.summaries() for each in overdue(state))
+    return any(total > limits.OPEN_SUMMARIES for total in totals)
 
 
 class TallyArchiver:
@@ -62,7 +68,6 @@ class TallyArchiver:
             yield from (record for tally, record in stored if id(tally) in still_open)
         held = [each for each in overdue(state) if summaries_in(each)]
         if (summaries := sum(map(summaries_in, held))) > limits.OPEN_SUMMARIES and state.format > 7:
-            held.sort(key=attrgetter("plan.end_us"))
             while (
                 held and summaries > limits.OPEN_SUMMARIES * 3 // 4
             ):  # With room to spare, for fewer writes.

@@ -32,21 +32,22 @@ def take_turns(
     Return the work that was done, and whether any sender was passed over for older batches.
     """
     is_interleaved = is_far_behind(state)
-
-    def rank(sender: Sender) -> _Rank:
-        return _rank(state, sender) if is_interleaved else _FIRST
-
     turn_bytes, cost_bytes = ROUND_STEPS * budget_bytes / max(1, weights), 0
-    queue = [(rank(each), n, 1 + turn_bytes * each.weight, each) for n, each in enumerate(senders.in_turn())]
+    queue = [
+        (_rank(state, each) if is_interleaved else _FIRST, number, 1 + turn_bytes * each.weight, each)
+        for number, each in enumerate(senders.in_turn())
+    ]
     heapify(queue)
     while queue and cost_bytes < budget_bytes:
         _, number, left_bytes, sender = heappop(queue)
-        if sender.inbox and (work_bytes := take(sender)):
+        while sender.inbox and (work_bytes := take(sender)):
             cost_bytes, left_bytes = cost_bytes + work_bytes, left_bytes - work_bytes
-            if sender.inbox and left_bytes > 0 and cost_bytes < budget_bytes:
-                heappush(queue, (rank(sender), number, left_bytes, sender))
-            else:
+            if not (sender.inbox and left_bytes > 0 and cost_bytes < budget_bytes):
                 senders.end_turn(sender)
+                break
+            if is_interleaved:
+                heappush(queue, (_rank(state, sender), number, left_bytes, sender))
+                break
         else:
             senders.park(sender, state.worked_us)
     passed_over = [sender for its_rank, *_, sender in queue if its_rank != _FIRST]

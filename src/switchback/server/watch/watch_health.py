@@ -70,6 +70,9 @@ class _Seen:
     worked_us: int = 0
     frozen_us: int = 0
     """In which the ledger's time stood still, though all its nodes were heard."""
+    watermarks_at_us: int = -1
+    watermarks_us: tuple[int, int] = 0, 0
+    """As of the step at that time. Many watches ask between two steps."""
 
 
 class _Block(NamedTuple):
@@ -152,7 +155,9 @@ class WatchHealth:
                 is_behind |= any(each.peeked and each.unheard_s for each in seen.waiting.values())
                 worked_us, openings = held.ledger.state.worked_us + seen.frozen_us, held.ledger.openings()
                 own = tuple(held.ledger.own_suspensions.values())
-                told = held.ledger.kinds(), own, _watermarks_us(held.ledger.state.roster)
+                if seen.watermarks_at_us != (state := held.ledger.state).at_us:
+                    seen.watermarks_at_us, seen.watermarks_us = state.at_us, _watermarks_us(state.roster)
+                told = held.ledger.kinds(), own, seen.watermarks_us
                 answer = ShardTotals(name, shard.epoch, worked_us, totals, is_behind, openings, *told)
                 found.append(replace(answer, held=held.held_totals()) if watching.wants_held else answer)
         return found
