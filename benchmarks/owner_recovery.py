@@ -90,9 +90,11 @@ class Recovery(Run):
         for second in range(STEADY_S, end_s):
             now_us = START_US + second * SECOND_US
             spans, lengths_us = spans_of(plans, now_us - every_s * SECOND_US, now_us)
+            # What is under way at a block's last report may end before its seal, or after.
+            under_way = 0 if any(plan.end_us == now_us for plan in plans) else 30
             for number, relay in enumerate(self._relays[owned], second):
                 if number % every_s == 0:
-                    send = relay.cut(samples.get(lengths_us, number), spans, now_us, 30)
+                    send = relay.cut(samples.get(lengths_us, number), spans, now_us, under_way)
                     self._spools.setdefault(relay, deque()).append(send)
                     self.counts["batches"] += 1
 
