@@ -25,10 +25,10 @@ def after_a_tick(streams):
 @pytest.mark.parametrize(
     ("streams", "shards", "gap_us"),
     [
-        (MANY_STREAMS - 1, 60, EARLY_GAP_US),
-        (MANY_STREAMS, 1, EARLY_GAP_US),
-        (MANY_STREAMS, 20, 20 * STEP_GAP_US),
-        (MANY_STREAMS, 60, SECOND_US),
+        (MANY_STREAMS - 1, 600, EARLY_GAP_US),
+        (5000, 1, EARLY_GAP_US),
+        (1000, 20, 20 * 1000 * STEP_GAP_US),
+        (5000, 30, SECOND_US),
     ],
 )
 @simulated

@@ -21,8 +21,8 @@ EARLY_GAP_US = 200_000
 """Between the beginnings of two commits, for all that can share the next."""
 BUSY_GAP_US = COMMIT_TICK_US // 2
 """The same, after `_QUICK_COMMITS` in a row."""
-STEP_GAP_US = 25_000
-"""Among many streams, the gap is at least this for each shard that has asked."""
+STEP_GAP_US = 20
+"""For each shard that has asked, times the owner's streams, since with more it has less time to spare."""
 _QUICK_COMMITS = 10
 _MOST_AHEAD_US = _QUICK_COMMITS * (BUSY_GAP_US - EARLY_GAP_US)
 _RARE_GAP_US, _RARE_BURST = 2 * COMMIT_TICK_US, 5
@@ -103,7 +103,7 @@ class Pace:
     def _early_us(self) -> int | None:
         if self._asked_us is None or self.streams < MANY_STREAMS:
             return self._asked_us
-        return max(self._asked_us, self._served_us + len(self._asking) * STEP_GAP_US)
+        return max(self._asked_us, self._served_us + len(self._asking) * self.streams * STEP_GAP_US)
 
     @property
     def _next_us(self) -> int | None:
