@@ -6,7 +6,7 @@ import pytest
 
 from switchback.server.ingest import limits
 from switchback.server.ingest.senders import Sender, Senders
-from switchback.server.ingest.turns import take_turns
+from switchback.server.ingest.turns import ROUND_STEPS, take_turns, urgency
 from switchback.wire.messages import PROTOCOL, Close, Hello, Send
 from tests.ledger.driver import BLOCK, Driver, us
 
@@ -82,3 +82,34 @@ def test_no_backlog_holds_up_a_stream_that_is_up_to_date_or_closing(far_behind, 
     far_behind.add("urgent", from_block, *messages)
     far_behind.step(len(messages))
     assert {stream for stream, _ in far_behind.taken} == {"urgent"}
+
+
+def test_a_hello_and_the_oldest_stream_do_not_wait_for_a_round():
+    shard = Backlogs()
+    for number in range(100):
+        shard.add(f"ahead-{number}", 20)
+    shard.add("oldest", 0)
+    shard.add("calling", 25)
+    (calling := shard.senders.by_stream["calling"]).inbox.appendleft(calling.hello)
+    assert shard.step(20) == (20, False)
+    assert [stream for stream, _ in shard.taken] == ["ahead-0"] * 10 + ["calling"] + ["oldest"] * 9
+
+
+def test_no_older_backlog_keeps_a_sender_from_its_turn():
+    shard = Backlogs()
+    for number in range(20):
+        shard.add(f"old-{number}", 0, *[Send(b"")] * 500)
+    shard.add("newer", BLOCKS - 1)
+    for _ in range(2 * ROUND_STEPS):
+        shard.senders.unpark()
+        take_turns(shard.senders, shard.senders.weigh(), shard.state, 40, shard._take)
+    assert "newer" in dict(shard.taken)
+
+
+def test_older_batches_are_more_urgent_but_only_up_to_a_point():
+    def of(lag_s):
+        shard = Backlogs()
+        shard.add("a", BLOCKS - lag_s / 60, Send(b""))
+        return urgency(shard.senders, shard.state)
+
+    assert of(0) == of(10) < of(20) < of(40) < of(60) == of(600)

@@ -17,7 +17,7 @@ import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import islice
+from itertools import accumulate, islice
 from operator import itemgetter
 from typing import NamedTuple, TypeVar
 
@@ -39,6 +39,7 @@ from switchback.server.ingest.owned_shards import OwnedShards
 from switchback.server.ingest.pace import EARLY_GAP_US
 from switchback.server.ingest.shard import Ready, Shard
 from switchback.server.ingest.taken_step import TakenStep
+from switchback.server.ingest.turns import urgency
 from switchback.server.metrics import Meters
 from switchback.server.placement.health import HealthMonitor
 from switchback.server.ticks import until_tick_us
@@ -49,6 +50,7 @@ nothing, unless the owner was in good health throughout, and only waited for slo
 _TIMER_ERROR_US = 2_000
 _BUDGETS_WHILE_BEHIND = 2
 """A cycle ends in a wait for the disks and the metadata store, so a longer one gets more done each second."""
+_EQUAL_PART = 1 / 4
 _AFTER_NEW_PERIOD_US = 30 * SECOND_US
 """No steps overlap for so long. A new period costs an overlap a replay, so short ones could stop a shard."""
 _RETRY_US = 100_000
@@ -208,16 +210,19 @@ class CommitLoop:
     async def _steps(self, shards: list[OwnedShard], worked_us: int) -> AsyncIterator[TakenStep]:
         """The least busy go first, and leave the rest of the budget to the others.
 
-        Half of it is shared equally, so that a backlog starves no live cluster. Half goes by what is waiting,
-        so that a shard which has just been taken over does not stay behind the others.
+        Part of it is shared equally, so that a backlog starves no live cluster. The rest goes by how much is
+        waiting and for how long, so that a shard which is large or has been taken over does not stay behind.
         """
         pending = sorted(((owned.senders.pending_bytes + 1, owned) for owned in shards), key=itemgetter(0))
-        all_pending_bytes = sum(size for size, _ in pending)
+        needs = [
+            urgency(owned.senders, owned.state) + 1 if self._behind and owned.held else pending_bytes
+            for pending_bytes, owned in pending
+        ]
+        needs_left = list(accumulate(reversed(needs)))[::-1]
         budget_bytes = self._budget.bytes * (_BUDGETS_WHILE_BEHIND if self._behind else 1)
         full = self._full  # A commit of this cycle may set it, but the steps of one commit are of one kind.
-        for done, (pending_bytes, owned) in enumerate(pending):
-            share = (1 / (len(shards) - done) + pending_bytes / all_pending_bytes) / 2
-            all_pending_bytes -= pending_bytes
+        for done, (_, owned) in enumerate(pending):
+            share = _EQUAL_PART / (len(shards) - done) + (1 - _EQUAL_PART) * needs[done] / needs_left[done]
             if (now := self._time.now()) is None:  # This process was paused, or its clock has leapt.
                 return
             if (shard := owned.held) is None:
