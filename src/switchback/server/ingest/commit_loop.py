@@ -34,7 +34,7 @@ from switchback.server.ingest import limits
 from switchback.server.ingest.budget import Budget
 from switchback.server.ingest.feeds import Feeds
 from switchback.server.ingest.lag import SLOW_CYCLE_US
-from switchback.server.ingest.owned_shard import OwnedShard
+from switchback.server.ingest.owned_shard import OwnedShard, Stage
 from switchback.server.ingest.owned_shards import OwnedShards
 from switchback.server.ingest.pace import EARLY_GAP_US
 from switchback.server.ingest.shard import Ready, Shard
@@ -51,6 +51,8 @@ _TIMER_ERROR_US = 2_000
 _BUDGETS_WHILE_BEHIND = 2
 """A cycle ends in a wait for the disks and the metadata store, so a longer one gets more done each second."""
 _EQUAL_PART = 1 / 4
+_TURNS_FOR_REPLAYS = 12
+"""Of the loop, after each step. To read one link takes about so many, and its nodes have waited longest."""
 _AFTER_NEW_PERIOD_US = 30 * SECOND_US
 """No steps overlap for so long. A new period costs an overlap a replay, so short ones could stop a shard."""
 _RETRY_US = 100_000
@@ -220,6 +222,7 @@ class CommitLoop:
         ]
         needs_left = list(accumulate(reversed(needs)))[::-1]
         budget_bytes = self._budget.bytes * (_BUDGETS_WHILE_BEHIND if self._behind else 1)
+        replaying = list(self._owned.shards.values())
         full = self._full  # A commit of this cycle may set it, but the steps of one commit are of one kind.
         for done, (_, owned) in enumerate(pending):
             share = _EQUAL_PART / (len(shards) - done) + (1 - _EQUAL_PART) * needs[done] / needs_left[done]
@@ -248,7 +251,9 @@ class CommitLoop:
                 self._unanswered[shard] = step = TakenStep(owned, shard, ready, guard)
                 yield step
                 budget_bytes -= ready.cost_bytes
-                await asyncio.sleep(0)
+                replaying = [each for each in replaying if each.stage is Stage.REPLAYING]
+                for _ in range(_TURNS_FOR_REPLAYS if replaying and ready.delivered else 1):
+                    await asyncio.sleep(0)
 
     def _answer(self, steps: list[TakenStep]) -> None:
         welcome = self._owned.welcome()
