@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -23,9 +24,10 @@ type Visit struct {
 	values  []Value
 	room    [2]Value
 
-	// What its handler is given. They are here so that a request makes one allocation, of 512 bytes.
+	// What its handler is given. They are here so that a request makes one allocation, unless it has a body.
 	writer responseWriter
 	given  http.Request
+	body   *watchedBody // Nil if the server watches the connection from the start.
 }
 
 // A visitContext is the server's context for a request, and gives its visit too.
@@ -112,6 +114,8 @@ func (v *Visit) indexOf(value Value) int {
 // It has latency_ms, error, abandoned, and whatever the handler gives to [Visit.Set]. error is 1 for a status
 // of 408, 429, or 500 or more, a panic, a body that does not fit its Content-Length, and a request that outlasts its
 // write deadline or its context's. A client that hangs up before it has its whole answer is no error, and sets abandoned.
+// Under HTTP/1, net/http sees that only once the request's body is read. So abandoned is unknown for a handler that
+// works for over 50 ms before it has read it all, and then ends.
 //
 // A WebSocket or a tunnel is not measured. Any other request whose connection is hijacked before its whole answer is
 // an error, so a handler that then answers by hand must set error itself.
@@ -137,8 +141,15 @@ func (n *Node) serve(next http.Handler, skip []string, w http.ResponseWriter, r 
 	if server, ok := ctx.Value(http.ServerContextKey).(*http.Server); ok && server.WriteTimeout > 0 {
 		v.writer.deadlineNs = v.request.beganNs + int64(min(server.WriteTimeout, farthest))
 	}
+	if r.ProtoMajor == 1 && r.ContentLength != 0 && r.Body != nil {
+		v.body = &watchedBody{ReadCloser: r.Body}
+		v.given.Body = v.body.asGiven()
+	}
 	hasReturned := false
-	defer func() { v.end(hasReturned) }()
+	defer func() {
+		handBack(&v.given, r)
+		v.end(hasReturned)
+	}()
 	next.ServeHTTP(&v.writer, &v.given)
 	hasReturned = true
 }
@@ -150,21 +161,32 @@ func (v *Visit) end(hasReturned bool) {
 	hasTimedOut = hasTimedOut || errors.Is(err, context.DeadlineExceeded)
 	isAbandoned := err != nil && w.isAbandoned() && !hasTimedOut
 	w.noteStatus(http.StatusOK)
-	isBroken := !hasReturned || w.hasLength && w.unwritten != 0
-	endedNs := monotonicNs()
+	isBroken := !hasReturned || w.hasLength && w.unwritten != 0 && !isSentByProxy(w.Header())
+	endedNs, abandoned := monotonicNs(), 0.0
+	if isAbandoned {
+		abandoned = 1
+	} else if v.body != nil && v.body.hidesHangUp(v.request.beganNs, endedNs) {
+		abandoned = math.NaN()
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	values := append(make([]Value, 0, 8), v.values...)
 	for _, value := range [...]Value{
 		Metric("latency_ms", float64(endedNs-v.request.beganNs)/float64(time.Millisecond)),
 		Flag("error", w.hasFailed || hasTimedOut || isBroken && !isAbandoned),
-		Flag("abandoned", isAbandoned),
+		Metric("abandoned", abandoned),
 	} {
 		if v.indexOf(value) < 0 {
 			values = append(values, value)
 		}
 	}
 	v.request.record(endedNs, values)
+}
+
+// isSentByProxy reports whether the proxy in front of the app supplies the body.
+func isSentByProxy(header http.Header) bool {
+	names := []string{"X-Sendfile", "X-Sendfile2", "X-Accel-Redirect", "X-Lighttpd-Send-File", "X-LiteSpeed-Location"}
+	return slices.ContainsFunc(names, func(name string) bool { return header.Get(name) != "" })
 }
 
 // farthest keeps a deadline from overflowing.
@@ -283,6 +305,33 @@ func (w *responseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 func asksForAnotherProtocol(r *http.Request) bool {
 	upgrade := r.Header.Get("Upgrade")
 	return upgrade != "" && upgrade != "h2c" || r.Method == http.MethodConnect
+}
+
+// CloseNotify is deprecated, but many wrappers call it without asking whether it is there.
+func (w *responseWriter) CloseNotify() <-chan bool {
+	if notifier, ok := w.ResponseWriter.(http.CloseNotifier); ok {
+		return notifier.CloseNotify()
+	}
+	closed := make(chan bool, 1)
+	context.AfterFunc(w.ctx, func() { closed <- true })
+	return closed
+}
+
+func (w *responseWriter) Push(target string, options *http.PushOptions) error {
+	if pusher, ok := w.ResponseWriter.(http.Pusher); ok {
+		return pusher.Push(target, options)
+	}
+	return http.ErrNotSupported
+}
+
+func (w *responseWriter) WriteString(text string) (int, error) { return w.Write([]byte(text)) }
+
+func (w *responseWriter) SetReadDeadline(deadline time.Time) error {
+	return http.NewResponseController(w.ResponseWriter).SetReadDeadline(deadline)
+}
+
+func (w *responseWriter) EnableFullDuplex() error {
+	return http.NewResponseController(w.ResponseWriter).EnableFullDuplex()
 }
 
 func (w *responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

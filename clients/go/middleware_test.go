@@ -44,7 +44,11 @@ func TestMiddleware(t *testing.T) {
 		"/unchanged": {sized("5", 304, ""), false, []float64{0, 0}},
 		"/short":     {sized("6", 200, "fares"), false, []float64{1, 0}},
 		"/left":      {sized("6", 200, "fares"), true, []float64{0, 1}},
-		"/health":    {status(), false, nil},
+		"/proxied": {func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("X-Accel-Redirect", "/fares")
+			sized("5", 200, "")(w, r)
+		}, false, []float64{0, 0}},
+		"/health": {status(), false, nil},
 	} {
 		n, ctx := testNode(t), context.Background()
 		if c.hasHungUp {
