@@ -172,6 +172,7 @@ java-check: java newest-java tomcat
 	$(JAVAC) $$(find clients/java/src/test clients/java/servlet/src examples/java benchmarks verification -name '*.java')
 	"$$(dirname "$$(realpath .tools/javac)")/java" -cp .tools/classes switchback.ClientTest
 	.tools/java -Dvirtual=true -cp .tools/classes switchback.ClientTest
+	.tools/java -cp '.tools/classes:.tools/tomcat/*' switchback.FilterTest
 
 java-example: java
 	$(BIN)/python examples/relay/run.py java

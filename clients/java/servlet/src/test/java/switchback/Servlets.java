@@ -31,23 +31,29 @@ final class Servlets extends HttpServlet {
     static int listen(Node node, String manner) throws Exception {
         Tomcat tomcat = new Tomcat();
         tomcat.setBaseDir(Path.of(System.getenv("SWITCHBACK_RELAY"), manner).toString());
+        return start(tomcat, tomcat.addContext("", null), new Servlets(manner), node);
+    }
+
+    /** Returns its port. With no node, it has no filter. */
+    static int start(Tomcat tomcat, Context context, HttpServlet routes, Node node) throws Exception {
         tomcat.setPort(0);
         tomcat.getConnector().setProperty("address", "127.0.0.1");
-        Context context = tomcat.addContext("", null);
-        Wrapper servlet = Tomcat.addServlet(context, "routes", new Servlets(manner));
+        Wrapper servlet = Tomcat.addServlet(context, "routes", routes);
         servlet.setAsyncSupported(true);
         servlet.addMapping("/");
-        FilterDef filter = new FilterDef();
-        filter.setFilterName("switchback");
-        filter.setAsyncSupported("true");
-        filter.setFilter(new SwitchbackFilter(node, "/health"));
-        context.addFilterDef(filter);
-        FilterMap map = new FilterMap();
-        map.setFilterName("switchback");
-        map.addURLPattern("/*");
-        map.setDispatcher("REQUEST");
-        map.setDispatcher("ASYNC");
-        context.addFilterMap(map);
+        if (node != null) {
+            FilterDef filter = new FilterDef();
+            filter.setFilterName("switchback");
+            filter.setAsyncSupported("true");
+            filter.setFilter(new SwitchbackFilter(node, "/health"));
+            context.addFilterDef(filter);
+            FilterMap map = new FilterMap();
+            map.setFilterName("switchback");
+            map.addURLPattern("/*");
+            map.setDispatcher("REQUEST");
+            map.setDispatcher("ASYNC");
+            context.addFilterMap(map);
+        }
         tomcat.start();
         return tomcat.getConnector().getLocalPort();
     }

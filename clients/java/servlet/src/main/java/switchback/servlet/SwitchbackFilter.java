@@ -44,29 +44,29 @@ public final class SwitchbackFilter implements Filter {
      * @param request a request that has not completed
      */
     public static Visit visitOf(ServletRequest request) {
-        return request.getAttribute(ATTRIBUTE) instanceof WatchedRequest watched ? watched.visit : Visit.current();
+        return request.getAttribute(ATTRIBUTE) instanceof Watch watch ? watch.visit : Visit.current();
     }
 
     @Override
     public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain)
             throws IOException, ServletException {
-        if (request.getAttribute(ATTRIBUTE) instanceof WatchedRequest watched) {
-            Runnable detach = watched.visit.attach();
+        if (request.getAttribute(ATTRIBUTE) instanceof Watch watch) {
+            Runnable detach = watch.visit.attach();
             try {
-                pass(request, response, chain, watched);
+                pass(request, response, chain, watch);
             } finally {
                 detach.run();
             }
         } else if (request instanceof HttpServletRequest asked && measures(asked)) {
             Enumeration<String> baggage = asked.getHeaders("baggage");
             Visit visit = node.visit(baggage == null ? null : Collections.list(baggage));
-            WatchedRequest watched = new WatchedRequest(asked, (HttpServletResponse) response, visit);
+            Watch watch = new Watch(asked, (HttpServletResponse) response, visit);
             try {
-                request.setAttribute(ATTRIBUTE, watched);
-                pass(watched, watched.response, chain, watched);
+                request.setAttribute(ATTRIBUTE, watch);
+                pass(watch.watched, watch.response, chain, watch);
             } finally {
-                watched.visit.detach();
-                watched.endUnlessAsynchronous();
+                watch.visit.detach();
+                watch.endUnlessAsynchronous();
             }
         } else {
             chain.doFilter(request, response);
@@ -78,19 +78,19 @@ public final class SwitchbackFilter implements Filter {
         return request.getDispatcherType() == DispatcherType.REQUEST && !skipped.contains(path);
     }
 
-    private static void pass(ServletRequest request, ServletResponse response, FilterChain chain, WatchedRequest watched)
+    private static void pass(ServletRequest request, ServletResponse response, FilterChain chain, Watch watch)
             throws IOException, ServletException {
         DispatcherType dispatch = request.getDispatcherType();
         boolean isOutermost = dispatch == DispatcherType.REQUEST || dispatch == DispatcherType.ASYNC;
-        int starts = watched.asynchronousStarts;
+        int starts = watch.asynchronousStarts;
         try {
             chain.doFilter(request, response);
-            if (isOutermost && starts == watched.asynchronousStarts && !request.isAsyncStarted()) {
-                watched.response.sendIfHeadersAreLong();
+            if (isOutermost && starts == watch.asynchronousStarts && !request.isAsyncStarted()) {
+                watch.response.finish();
             }
         } catch (IOException | ServletException | RuntimeException | Error error) {
             if (isOutermost) { // Others may be caught.
-                watched.visit.fail();
+                watch.response.noteThrown();
             }
             throw error;
         }

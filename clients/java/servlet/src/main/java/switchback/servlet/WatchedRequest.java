@@ -1,93 +1,38 @@
 package switchback.servlet;
 
 import jakarta.servlet.AsyncContext;
-import jakarta.servlet.AsyncEvent;
-import jakarta.servlet.AsyncListener;
+import jakarta.servlet.ServletInputStream;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
-import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
-import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import switchback.Visit;
 
-/** A request whose visit ends when its filters return, or if it has gone asynchronous, when it completes. */
-final class WatchedRequest extends HttpServletRequestWrapper implements AsyncListener {
-    final Visit visit;
-    final WatchedResponse response;
-    volatile int asynchronousStarts;
-    private volatile boolean isListening;
+/** Tells its watch when it goes asynchronous. */
+final class WatchedRequest extends HttpServletRequestWrapper {
+    private final Watch watch;
 
-    WatchedRequest(HttpServletRequest request, HttpServletResponse response, Visit visit) {
-        super(request);
-        this.visit = visit;
-        this.response = new WatchedResponse(response, visit, request.getMethod().equals("HEAD"));
+    WatchedRequest(Watch watch) {
+        super(watch.request);
+        this.watch = watch;
     }
 
-    /** The container's own would hand out a response that is not watched. */
+    @Override
+    public ServletInputStream getInputStream() throws IOException {
+        return watch.input(super.getInputStream());
+    }
+
+    /**
+     * The container's own would hand out a response that is not watched. The request is a new one, since a forward
+     * gives this one its own path, where a later {@code dispatch()} would then go.
+     */
     @Override
     public AsyncContext startAsync() {
-        return startAsync(this, response);
+        return startAsync(new WatchedRequest(watch), watch.response);
     }
 
     @Override
     public AsyncContext startAsync(ServletRequest request, ServletResponse answer) {
-        asynchronousStarts++;
-        return listenTo(super.startAsync(request, answer));
-    }
-
-    private AsyncContext listenTo(AsyncContext context) {
-        if (!isListening) {
-            isListening = response.isAsynchronous = true;
-            context.addListener(this);
-        }
-        return context;
-    }
-
-    void endUnlessAsynchronous() {
-        if (!isListening && isAsyncStarted()) { // The app has unwrapped the request.
-            response.forgetLength();
-            listenTo(getAsyncContext());
-        } else if (!isListening) {
-            end();
-        }
-    }
-
-    private void end() {
-        if (response.getStatus() == HttpServletResponse.SC_SWITCHING_PROTOCOLS) {
-            visit.discard();
-        } else if (!response.fitsItsLength()) {
-            visit.fail();
-        }
-        visit.status(response.getStatus()).close();
-    }
-
-    @Override
-    public void onComplete(AsyncEvent event) {
-        response.sendIfHeadersAreLong();
-        end();
-    }
-
-    /** An answer that has not begun may yet be a sound one, as to a long poll. Its status then decides. */
-    @Override
-    public void onTimeout(AsyncEvent event) {
-        if (response.isCommitted()) {
-            visit.fail();
-        }
-    }
-
-    /** The container may tell of a write that has failed before the thread that made it can. */
-    @Override
-    public void onError(AsyncEvent event) {
-        if (event.getThrowable() instanceof IOException) {
-            response.noteHangUp();
-        } else {
-            visit.fail();
-        }
-    }
-
-    @Override
-    public void onStartAsync(AsyncEvent event) {
-        event.getAsyncContext().addListener(this);
+        watch.asynchronousStarts++;
+        return watch.listenTo(super.startAsync(request, answer));
     }
 }

@@ -1,9 +1,11 @@
 package switchback.servlet;
 
+import jakarta.servlet.DispatcherType;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.Cookie;
+import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.Closeable;
@@ -12,6 +14,7 @@ import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.util.stream.Stream;
 import switchback.Visit;
 
 /**
@@ -23,10 +26,16 @@ import switchback.Visit;
 final class WatchedResponse extends HttpServletResponseWrapper {
     private static final long NO_LENGTH = -1;
     private static final int LONG_HEADERS_CHARS = 4096; // Half of what Tomcat and Jetty allow by default.
+    private static final String SENDFILE = "org.apache.tomcat.sendfile.";
+    private static final String[] SENT_BY_PROXY = {
+        "X-Sendfile", "X-Sendfile2", "X-Accel-Redirect", "X-Lighttpd-Send-File", "X-LiteSpeed-Location"
+    };
 
+    private final HttpServletRequest request;
     private final Visit visit;
     private final boolean isHead;
     volatile boolean isAsynchronous;
+    volatile boolean appHasThrown;
     private volatile boolean isCounted = true;
     private volatile long declaredBytes = NO_LENGTH;
     private volatile long writtenBytes;
@@ -35,15 +44,35 @@ final class WatchedResponse extends HttpServletResponseWrapper {
     private Body body;
     private Text text;
 
-    WatchedResponse(HttpServletResponse response, Visit visit, boolean isHead) {
+    WatchedResponse(HttpServletRequest request, HttpServletResponse response, Visit visit) {
         super(response);
+        this.request = request;
         this.visit = visit;
-        this.isHead = isHead;
+        isHead = request.getMethod().equals("HEAD");
     }
 
     boolean fitsItsLength() {
         boolean hasBody = !isHead && getStatus() != SC_NO_CONTENT && getStatus() != SC_NOT_MODIFIED;
-        return !(isCounted && hasBody) || declaredBytes < 0 || declaredBytes == writtenBytes;
+        return !(isCounted && hasBody) || declaredBytes < 0 || declaredBytes == writtenBytes || isSentByAnother();
+    }
+
+    private boolean isSentByAnother() {
+        if (request.getAttribute(SENDFILE + "start") instanceof Long start
+                && request.getAttribute(SENDFILE + "end") instanceof Long end) {
+            return end - start == declaredBytes;
+        }
+        return Stream.of(SENT_BY_PROXY).anyMatch(this::containsHeader);
+    }
+
+    /** The container then ignores all that would change the status or the headers. */
+    private boolean isIncluded() {
+        return request.getDispatcherType() == DispatcherType.INCLUDE;
+    }
+
+    /** The app has thrown to the container. An {@code IOException} that comes back from there is then no hang-up. */
+    void noteThrown() {
+        appHasThrown = true;
+        visit.fail();
     }
 
     /** The body comes from elsewhere. */
@@ -52,7 +81,10 @@ final class WatchedResponse extends HttpServletResponseWrapper {
     }
 
     /** Call it once the app has finished. */
-    void sendIfHeadersAreLong() {
+    void finish() {
+        if (text != null) {
+            text.lookForHangUp();
+        }
         if (hasLongHeaders() && isCounted && getStatus() >= SC_OK) {
             sendEarly(this::closeBody);
         }
@@ -86,7 +118,7 @@ final class WatchedResponse extends HttpServletResponseWrapper {
     }
 
     private void declare(long bytes) {
-        if (!isCommitted()) {
+        if (!isCommitted() && !isIncluded()) {
             declaredBytes = bytes;
         }
     }
@@ -176,6 +208,9 @@ final class WatchedResponse extends HttpServletResponseWrapper {
     @Override
     public void reset() {
         super.reset();
+        if (isIncluded()) {
+            return;
+        }
         declaredBytes = NO_LENGTH;
         writtenBytes = 0;
         body = null;
@@ -258,7 +293,31 @@ final class WatchedResponse extends HttpServletResponseWrapper {
 
         @Override
         public void setWriteListener(WriteListener listener) {
-            out.setWriteListener(listener);
+            out.setWriteListener(listener == null ? null : new WatchedListener(listener));
+        }
+    }
+
+    private final class WatchedListener implements WriteListener {
+        private final WriteListener listener;
+
+        WatchedListener(WriteListener listener) {
+            this.listener = listener;
+        }
+
+        /** If it throws because a write has failed, the hang-up is known by then. */
+        @Override
+        public void onWritePossible() throws IOException {
+            try {
+                listener.onWritePossible();
+            } catch (IOException error) {
+                noteThrown();
+                throw error;
+            }
+        }
+
+        @Override
+        public void onError(Throwable error) {
+            listener.onError(error);
         }
     }
 
@@ -283,6 +342,19 @@ final class WatchedResponse extends HttpServletResponseWrapper {
                 noteHangUp();
             }
             return hasFailed;
+        }
+
+        @Override
+        public void close() {
+            lookForHangUp();
+            super.close();
+        }
+
+        /** Only an answer that has outgrown its buffer can have failed. That has begun, so a flush changes nothing. */
+        void lookForHangUp() {
+            if (!isClosed() && writtenBytes > getBufferSize() && isCommitted()) {
+                sendEarly(this::checkError);
+            }
         }
 
         private boolean isClosed() {
