@@ -114,7 +114,8 @@ func (s *session) run() {
 				s.end(n.explain(s.closing.ctx))
 				return
 			}
-			n.file.store(clientState, s.closing.state()) // The process may well end now.
+			s.report() // The process may well end now.
+			n.file.store(clientState, s.closing.state())
 			s.giveResult(errors.Join(n.explain(s.closing.ctx), errOffControl))
 		}
 	}

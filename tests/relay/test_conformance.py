@@ -421,6 +421,22 @@ def test_a_close_that_times_out_leaves_the_callback_retried_and_a_halt_waiting(m
     assert not told(platform, "deaths")
 
 
+def test_a_close_that_times_out_leaves_no_request_open_that_has_ended(machine, platform):
+    client = machine.client(applies=True)
+    client.begin()
+    client.record(values={"n": 0})
+    client.begin()
+    until(lambda: sum(each.change for each in told(platform, "unrecorded")) == 1)
+    client.flips(fails=True)
+    machine.stop_relay()  # Or its next poll would put the count right.
+    client.record(values={"n": 1})
+    assert not client.finish(seconds=0.1)
+    client.process.kill()
+    machine.start_relay()
+    until(lambda: platform.values() == [0, 1] and not machine.files())
+    until(lambda: sum(each.change for each in told(platform, "unrecorded")) == 0)
+
+
 def test_a_closed_client_that_lives_on_holds_up_no_halt_and_no_relay(machine, platform):
     client = machine.client(applies=True)
     assert client.close()

@@ -159,7 +159,10 @@ def _metric(
                     "why agents do not count that, as when two jobs scrape one process."
                 )
             elif name == ABANDONED and measure.invalid.any():
-                step = "Make the middleware the outermost layer of the ASGI app, so that it sees a hang-up."
+                step = (
+                    "So that it sees a hang-up, make the middleware the outermost layer of an ASGI app, "
+                    "and have a Go handler read its request's body first."
+                )
             blank = replace(blank, next_steps=(step,))
         reasons = (few, ALL_LEFT_OUT) if _all_left_out(measure.table) else (few,)
         mean = concluded(replace(blank, checks=trust.checks, reasons=reasons), trust.checks)

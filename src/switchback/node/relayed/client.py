@@ -351,6 +351,7 @@ class RelayClient(Running):
         self._is_exiting |= at_exit
         self._closing = self._closing or asyncio.create_task(self._close(timeout_s))
         if await is_held_open(self._closing, self._owes_control, timeout_s):
+            self._write_open_requests()  # The process may well end now.
             _log.warning("The node stays open until on_flip has restored control.")
             return False
         return await asyncio.shield(self._closing)

@@ -137,7 +137,8 @@ final class Session {
     /** The node stays until its listener is on control, though {@code close} returns in time. */
     private void releaseCloser() {
         if (isOverdue() && callback.mayBeOffControl() && !closeResult.isDone()) {
-            rows.file().store(ClientFile.STATE, ending.state()); // The process may well end now.
+            reporter.writeNotes(); // The process may well end now.
+            rows.file().store(ClientFile.STATE, ending.state());
             closeResult.complete(false);
             Node.logger().log(Level.WARNING, "The node stays open until onFlip has restored control.");
         }
