@@ -116,6 +116,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Measuring with the counters that apps already export](existing-metrics.md)
 - [One rule for increases](one-rule-for-increases.md)
 - [What one page or export cannot tell](what-a-page-cannot-tell.md)
+- [A reading covers the time since the last](a-reading-covers-a-span.md)
 - [Fitting LRU against LFU into ten minutes](valkey-example.md)
 - [Targets: one interface, and one function that chooses](targets.md)
 - [Counters are declared, and a source has one writer](declared-counters-and-single-writers.md)

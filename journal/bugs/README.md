@@ -43,6 +43,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One canary vouches for its cluster](canary-vouches-for-its-cluster.md)
 - [A change that is undone between two `--read`s goes unseen](change-undone-between-two-reads.md)
 - [The chart's lone server served a snapshot of its volume](chart-s-lone-server-serves-an-older-volume.md)
+- [The check showed a sum as a mean, and passed a broken limit](check-misreads-sums-and-limits.md)
 - [Two faults of children that are forked on treatment](children-forked-on-treatment.md)
 - [A named client that was killed with its agent was no death](client-killed-with-its-agent.md)
 - [`clock --accept` ran a finished experiment again](clock-accept-reruns-finished-experiment.md)
@@ -59,6 +60,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An export that came through two Collectors was counted twice](copies-through-two-collectors.md)
 - [Lost summaries, damage inside etcd, and other corners](corners-of-the-servers.md)
 - [A counter named X_count had the counter X added to it](count-selector-adds-a-counter.md)
+- [A crash just after a flip was charged to control](crash-after-a-flip-is-controls.md)
 - [A client's crash was no death if its agent was restarted with it](crash-that-stops-its-agent.md)
 - [Crashes shipped where nobody would report them](crashes-shipped-where-nobody-watched.md)
 - [A treatment that crashed in every block shipped, depending on how the app ended](crashes-that-were-no-deaths.md)
@@ -79,6 +81,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server that took no calls kept its shards, and healthy nodes were named](deaf-server-keeps-shards.md)
 - [A death went unnamed if a later span had been named first](death-behind-a-later-span.md)
 - [Crashes shipped behind an exporter, behind a Collector, and under a lasting id](deaths-behind-exporters-and-collectors.md)
+- [Default settings suspended a healthy run](defaults-suspend-a-healthy-run.md)
 - [`demo` could skip a block's line of progress](demo-skips-a-block.md)
 - [An overlapping deploy paid another cache's debt](deploy-pays-another-cache-s-debt.md)
 - [A deploy was taken for a rollback by hand](deploy-taken-for-a-rollback.md)
@@ -106,6 +109,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [An orderly exit dropped requests that were served](exit-drops-served-requests.md)
 - [Three kinds of exit leave treatment on](exit-takes-away-what-on-flip-needs.md)
 - [Servers with an expired certificate sealed without the nodes that it kept out](expired-certificate-names-nodes-missing.md)
+- [Errors in a series that expires read as 0](expired-errors-read-as-zero.md)
 - [After a restore, an export into a used folder moved expired rows aside](export-after-restore-moves-expired-rows.md)
 - [`export` replaced the only copy of expired rows with an empty file](export-destroys-earlier-rows.md)
 - [`export` failed for long names](export-fails-on-long-names.md)
@@ -224,6 +228,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One large page, or one small OTLP request, stopped the agent's loop](large-page-kills-agent.md)
 - [A repeated `apply` undid a later edit](late-apply-undoes-an-edit.md)
 - [The last servers to catch up were taken for slow](last-to-catch-up-taken-for-slow.md)
+- [A late cluster sealed without its new series](late-cluster-lacks-new-series.md)
 - [A very late halt made `audit` fail a sound seal](late-halt-breaks-audit.md)
 - [After a reboot, late Hellos set fleet time back](late-hello-sets-time-back.md)
 - [Requests and nodes that were lost only late in a hold were missed](late-losses-in-a-hold.md)
@@ -259,6 +264,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A mark had a healthy agent named missing](mark-names-a-healthy-agent.md)
 - [The mean of an exporter's gauge was its sum](mean-of-a-gauge-was-a-sum.md)
 - [A term of a sum that no process has read as 0](missing-term-of-a-sum-reads-zero.md)
+- [Sources that did not say who they were hid crashes](nameless-sources-hide-crashes.md)
 - [`total_errors` was counted as `errors`](namesake-counted-for-an-idle-metric.md)
 - [A client's death was dropped, or moved to a later block](neighbour-drops-a-client-s-death.md)
 - [Another experiment's effect gave verdicts](neighbour-made-verdicts.md)
@@ -294,6 +300,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [One long pause hid eight others](one-long-pause-hides-the-others.md)
 - [One vanished node stopped every acknowledgement in its cluster](one-lost-node-stops-its-cluster.md)
 - [One odd `unit` froze the agent](one-odd-unit-freezes-the-agent.md)
+- [One refused or long query stopped every experiment](one-query-stops-every-experiment.md)
 - [One stray value, or many infinite ones, blinded the harm watch](one-value-blinded-the-watch.md)
 - [One of three zones can get most of etcd's seats](one-zone-gets-most-seats.md)
 - [Open faults of access, memory and sharing](open-faults-of-access-and-sharing.md)
@@ -418,6 +425,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A change that saves queries is said to lose requests](saved-queries-look-like-lost-requests.md)
 - [A test of scaling replayed three blocks' steps in one](scaling-test-caught-up-in-one-block.md)
 - [A scenario blamed its nodes for a jump of the wall clock](scenarios-judged-by-the-wall-clock.md)
+- [A scrape stayed at a name's old address](scrape-stays-at-an-old-address.md)
 - [The SDK made an app lose what it had written to its own files](sdk-loses-the-apps-files.md)
 - [Seals lack a node that was born in a cut, or a cut-off clone, and name nobody](seals-lack-unknown-nodes.md)
 - [Harm that only seals show needs 16 blocks for a halt](seals-need-sixteen-blocks.md)
@@ -454,6 +462,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A smaller cache evicted 73% of its keys without `may_evict`](smaller-cache-evicts-most-keys.md)
 - [Four ways in which a sound run was halted for good](sound-runs-halted-for-good.md)
 - [The stricter harm watch suspends two kinds of sound run](sound-runs-suspended-by-the-stricter-watch.md)
+- [Samples after a hole, deploys and Ruby passed for faults](sound-sources-pass-for-faults.md)
 - [Deltas in a split export were answered with 200 and dropped](split-deltas-dropped.md)
 - [A healthy process with a split export was named dead at every export](split-export-taken-for-deaths.md)
 - [A census spoke for a reading that was newer than it](stale-census-set-a-reading-aside.md)
@@ -467,6 +476,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cluster that had stopped could go unnamed](stopped-cluster-went-unnamed.md)
 - [A stopped target vouched for a renamed counter](stopped-target-vouched-for-a-name.md)
 - [SeaweedFS acknowledged objects that it had not synced](store-acknowledges-without-a-sync.md)
+- [A store that was down at the start left harm running](store-down-at-the-start.md)
 - [A stray value in a watch's first look delayed a suspension](stray-and-early-restart.md)
 - [One stray value before the start hid harm in the first block](stray-before-the-start.md)
 - [Thirteen times the failures shipped as a success rate](success-rate-hid-failures.md)

@@ -1,9 +1,8 @@
-"""Bugs of the agent's targets, and of the check, that are still open. Each test says what should be so."""
+"""Bugs of the agent's targets that are still open. Each test says what should be so."""
 
 import subprocess
 import sys
 import threading
-from unittest.mock import Mock
 
 import pytest
 
@@ -15,10 +14,7 @@ from switchback.agent.targets.target import Reading, TargetError
 from switchback.agent.targets.valkey.second_opinions import SecondOpinions
 from switchback.agent.targets.valkey.server import DEFAULT_PARAMETERS, Valkey
 from switchback.agent.targets.valkey.topology import Contact, Deployment, Topology
-from switchback.api.checks import ClusterCheck, MetricReading
-from switchback.cli.check import check_fleet
 from switchback.errors import UnavailableError
-from switchback.schedule.files import parse_experiment
 from tests.agent.deployments import Sentinel, pair
 from tests.agent.rig import LFU, LRU, Cache
 from tests.waiting import until
@@ -113,29 +109,3 @@ def test_a_line_of_the_log_cannot_hold_up_the_thread_that_restores_control():
     status = subprocess.run([sys.executable, "-c", STALLED_LOG], check=False).returncode
     assert status in (0, 3)
     should(status == 0)
-
-
-def checked(metric, **found):
-    file = (
-        'name = "e"\nclusters = ["a"]\nstart = "now"\nduration = "14d"\nseed = 1\nprimary = "x"\n'
-        "arms = { control = { pool = 4 }, treatment = { pool = 8 } }\n"
-        f'metrics.x = {{ better = "lower", {metric} }}'
-    )
-    client = Mock(post=lambda *_, **__: ClusterCheck(nodes=1, apps=1, **found))
-    return check_fleet(parse_experiment(file.encode(), "e.toml").experiment, client, needs_caches=False)
-
-
-@open_bug("The check averages the readings of a gauge that the run adds up.")
-def test_the_check_shows_a_summed_gauge_as_its_sum():
-    found = checked(
-        'series = "memory", gauge = "sum"', series=[MetricReading("x", 4, None, 4, 400)], sources=4
-    )
-    assert "4 sampled sources" in found.metrics[0].text
-    should("400" in found.metrics[0].text)
-
-
-@open_bug("The check never compares a reading with its limits.")
-def test_the_check_refuses_a_limit_that_control_breaks():
-    found = checked("halt_above = 0.05", recorded=[MetricReading("x", 1, 100, 10_000, 800)])
-    assert "0.08" in found.metrics[0].text
-    should(found.problems)

@@ -7,23 +7,12 @@ import pytest
 
 from switchback.errors import InputError
 from switchback.node.grant_holder import GrantHolder
-from switchback.schedule.experiment import Metric
 from switchback.wire.stops import pause_name
-from tests.halting.test_quiet_harm import steady
-from tests.halting.test_suspending import live
 from tests.schedule.world import S, World, experiment
-
-SCRAPED = Metric("lower", series="took_seconds")
 
 
 def wrong(value, reason):
     return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
-@pytest.mark.parametrize("from_s", [100, wrong(0, "Silence is judged only against a usual rate.")])
-def test_treatment_is_suspended_while_the_store_of_metrics_is_down(from_s):
-    run = live(SCRAPED, steady, from_s + 300, lambda at_s, *_: None if at_s >= from_s else 100)
-    assert run.spans_s
 
 
 @pytest.mark.parametrize("count", [1, wrong(6, "The limit on sealing is for each experiment by itself.")])

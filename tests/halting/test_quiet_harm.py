@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from switchback.schedule.experiment import Metric
 from switchback.server.watch.deltas import Differences, ShardTotals
 from switchback.server.watch.rules.before import Before
 from switchback.server.watch.rules.signals import signals_of
@@ -94,6 +95,13 @@ def test_a_backlog_does_not_clear_an_earlier_hang():
 def test_reports_that_stop_are_not_said_to_be_requests_that_vanished(rate, why):
     (one,) = live(PLAIN, steady, 900, lambda at, *_: 100 if at < 600 else rate, every_s=30).record.suspensions
     assert why in one.why and why in str(one)
+
+
+@pytest.mark.parametrize("from_s", [100, 0])
+def test_treatment_is_suspended_while_the_store_of_metrics_is_down(from_s):
+    scraped = Metric("lower", series="took_seconds")
+    run = live(scraped, steady, from_s + 300, lambda at_s, *_: None if at_s >= from_s else 100)
+    assert run.spans_s[0][0] <= from_s + 60
 
 
 def test_outages_of_the_store_that_lose_their_samples_halt_nothing():

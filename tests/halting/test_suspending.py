@@ -12,6 +12,7 @@ from switchback.schedule.experiment import Metric
 from switchback.schedule.versions import ExperimentRecord
 from switchback.server.watch.deltas import Deltas, Differences, ShardTotals
 from switchback.server.watch.rules.suspending import Suspender
+from switchback.server.watch.rules.traffic import Expected
 from tests.schedule.world import T0, S, experiment
 
 PLAIN, LIMITED = Metric("lower"), Metric("lower", halt_above=0.05)
@@ -53,7 +54,8 @@ def live(metric, mean, seconds, requests=lambda *_: 100, clusters=1, every_s=10,
     run, random = Run(ExperimentRecord.begin(plan)), np.random.default_rng(1)
     suspender = Suspender(run.record.versions[0], T0)
     ages_s, unsent = [None] * clusters, np.zeros((clusters, 2))
-    stalled = np.zeros(clusters, bool)
+    stalled, unread, never = np.zeros((3, clusters), bool)
+    expected = Expected(np.zeros(clusters), unread, never)
     for second in range(0, seconds, 5):
         for row, name in enumerate(weights):
             off = row % 2 or any(one.covers(name) for one in run.record.suspended(T0 + second * S))
@@ -61,6 +63,7 @@ def live(metric, mean, seconds, requests=lambda *_: 100, clusters=1, every_s=10,
             rate = requests(second, ages_s[row], row)
             count, level = random.poisson(5 * (rate or 0)), mean(second, ages_s[row], row)
             stalled[row] = rate is None or (second + 5) % every_s
+            unread[row] = rate is None and bool(metric.series)
             unsent[row] += count, random.binomial(count, level) if 0 <= level <= 1 else count * level
         run.treated_s += [second] * (ages_s[0] is not None)
         sent = unsent * ((second + 5) % every_s == 0)
@@ -70,7 +73,7 @@ def live(metric, mean, seconds, requests=lambda *_: 100, clusters=1, every_s=10,
         if second == takeover_s:
             suspender = Suspender(run.record.versions[0], T0 + second * S)
         suspensions, run.trip = suspender.look(
-            run.record, reading.transpose(2, 0, 1), T0 + run.ended_s * S, stalled=stalled
+            run.record, reading.transpose(2, 0, 1), T0 + run.ended_s * S, stalled=stalled, expected=expected
         )
         run.record = replace(run.record, suspensions=suspensions)
         if run.trip:

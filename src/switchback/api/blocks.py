@@ -188,6 +188,8 @@ class Node(_Named, frozen=True):
     watermark_us: int
     silent_us: int
     marked: bool
+    lag_us: int = 0
+    """How far behind a source may be with nothing wrong."""
 
 
 class WaitingBlock(msgspec.Struct, frozen=True):
@@ -205,6 +207,8 @@ class WaitingBlock(msgspec.Struct, frozen=True):
     """The first few of them."""
     overdue: bool = False
     """It has waited for longer than a seal may take. Only `status` says so."""
+    lag_us: int = 0
+    """So much longer a seal may take here with nothing wrong, since sources are behind by design."""
 
 
 class Waits(msgspec.Struct, frozen=True):

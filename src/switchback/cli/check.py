@@ -1,5 +1,6 @@
 """`create --check`: what each metric reads now, and who would apply each setting."""
 
+import math
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +19,7 @@ from switchback.schedule.turnover import CacheTurnover
 from switchback.wording.format import count, listed, number
 
 _AT_ONCE = 16
+_SURE_SIGMAS, _SURE_EVENTS = 4, 5
 Checks = Mapping[str, ClusterCheck]
 
 
@@ -73,6 +75,7 @@ def check_fleet(experiment: Experiment, client: Client, *, needs_caches: bool) -
         _check_washout(experiment, live, found)
         _check_turnover(experiment, live, found)
         _check_metrics(experiment, live, found)
+        _check_limits(experiment, live, found)
         found.metrics += _implied(experiment, live)
     return found
 
@@ -163,7 +166,10 @@ def _check_metrics(experiment: Experiment, checks: Checks, found: Findings) -> N
         }
         readings = [reading for some in by_cluster.values() for reading in some if not reading.problem]
         unit = experiment.metrics[metric].unit if metric in experiment.metrics else ""
-        found.metrics.append(Finding(metric, _reading(readings, unit, metric in rules)))
+        rule = rules.get(metric)
+        summed_in = sum(any(not each.problem for each in its) for its in by_cluster.values())
+        summed_in *= bool(rule and rule.tick_us and not rule.is_mean)
+        found.metrics.append(Finding(metric, _reading(readings, unit, metric in rules, summed_in)))
         if metric in rules:
             found.problems += _blind_series(metric, by_cluster)
             unseen = [cluster for cluster, check in checks.items() if not check.sources]
@@ -180,6 +186,31 @@ def _check_metrics(experiment: Experiment, checks: Checks, found: Findings) -> N
             why = "nothing has been recorded there lately"
         if unseen:
             found.unchecked.append(f"{metric} in {listed(unseen)}, since {why}.")
+
+
+def _check_limits(experiment: Experiment, checks: Checks, found: Findings) -> None:
+    """A limit that the fleet is already past would suspend a harmless treatment.
+
+    A reading is short, so only many events beyond the limit prove that. Less is a warning, and so are the
+    totals of a process's whole life.
+    """
+    for name, metric in experiment.metrics.items():
+        every = [each for c in checks.values() for each in (c.series if metric.series else c.recorded)]
+        top, bottom = ([r for r in every if r.metric == part] for part in metric.ratio or (name, ""))
+        total = sum(each.sum for each in top)
+        divisor = sum(each.sum for each in bottom) if metric.ratio else sum(each.count for each in top)
+        for field, sign, limit in ("halt_above", 1, metric.halt_above), ("halt_below", -1, metric.halt_below):
+            if limit is None or divisor <= 0 or (beyond := sign * (total - limit * divisor)) <= 0:
+                continue
+            # As if each value varied by as much as the limit, or a share's as its events do.
+            is_share = 0 <= total <= divisor and 0 <= limit <= 1
+            noise = math.sqrt(divisor * (limit * (1 - limit) if is_share else limit**2))
+            is_present = not metric.series or all(each.per_s is not None for each in top)
+            is_sure = beyond > _SURE_SIGMAS * noise + _SURE_EVENTS * (1 if is_share else abs(limit))
+            (found.problems if is_sure and is_present else found.warnings).append(
+                f"{name} is {number(total / divisor, metric.unit)} now, which is past {field} = {limit:g}. "
+                "That would suspend even a harmless treatment. Mend the fleet, or move the limit."
+            )
 
 
 def _implied(experiment: Experiment, checks: Checks) -> Iterator[Finding]:
@@ -205,11 +236,15 @@ def _blind_series(metric: str, by_cluster: Mapping[str, list[MetricReading]]) ->
         yield f"{metric} {fault} in {listed(clusters)}: {problem}"
 
 
-def _reading(readings: Sequence[MetricReading], unit: str, from_series: bool) -> str:
+def _reading(readings: Sequence[MetricReading], unit: str, from_series: bool, summed_in: int = 0) -> str:
+    """A gauge may be `summed_in` so many clusters."""
     if not readings:
         return "Nothing."
     parts = []
-    if values := sum(each.count for each in readings):
+    if summed_in:
+        each_has = " in the average cluster" * (summed_in > 1)
+        parts.append(f"sum {number(sum(each.sum for each in readings) / summed_in, unit)}{each_has}")
+    elif values := sum(each.count for each in readings):
         parts.append(f"mean {number(sum(each.sum for each in readings) / values, unit)}")
     if rates := [each.per_s for each in readings if each.per_s is not None]:
         parts.append(f"{number(sum(rates))} a second")

@@ -117,6 +117,10 @@ class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     central: bool = False
     """It is a store of many processes' series, such as a Prometheus."""
     names: Annotated[tuple[NameUse, ...], Meta(max_length=MAX_NAME_USES)] = ()
+    due_us: Count = 0
+    """So long may pass between two of its readings with nothing wrong. The harm watch waits for that."""
+    lag_us: Count = 0
+    """So far may its watermark be behind with nothing wrong. `status` waits for that."""
 
 
 def is_same_start(one_us: int, other_us: int) -> bool:

@@ -49,7 +49,8 @@ class Bench:
             )
             stamps = Stamps(GrantState((grant,), 0, TimeBounds(0, Interval(us(now_s), us(now_s)))), 0, past)
             answer = msgspec.json.decode(body, type=Matrix).result
-            self._keep(self.meter.take(answer, rules(*self._rules), stamps, us(now_s)), from_us)
+            asked = us(now_s), us(now_s)
+            self._keep(self.meter.take(answer, rules(*self._rules), stamps, us(now_s), asked), from_us)
         return self
 
     def _keep(self, settled, from_us):

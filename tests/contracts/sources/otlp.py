@@ -12,7 +12,7 @@ from switchback.agent.series.receiver import Receiver, _Line
 from switchback.errors import SwitchbackError
 from tests.agent.series.meters import PYTHON, counter, level, request
 from tests.contracts.sources.servers import until
-from tests.contracts.sources.story import BEGINS_S, EVERY_S
+from tests.contracts.sources.story import BEGINS_S
 
 OPENS_SOURCES_IN = "agent/series/receiver.py"
 
@@ -33,8 +33,8 @@ def _connection():
 
 
 async def _export(process, receivers, until_s, is_direct):
-    turns = range(1, math.ceil((min(process.to_s, until_s) - process.from_s) / EVERY_S))
-    times_s = [at_s for turn in turns if process.answers(at_s := process.from_s + turn * EVERY_S)]
+    turns = range(1, math.ceil((min(process.to_s, until_s) - process.from_s) / process.every_s))
+    times_s = [at_s for turn in turns if process.answers(at_s := process.from_s + turn * process.every_s)]
     times_s += [process.to_s] * (process.ends == "in order" and process.to_s < until_s)
     lines = {via: _connection() if is_direct else None for via in "xy"[: 1 + process.is_doubled]}
     for at_s in (each for each in times_s if each > BEGINS_S + 1):

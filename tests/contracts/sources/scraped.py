@@ -62,9 +62,12 @@ async def read(story, servers, monkeypatch):
         return Answer(body, "text/plain", None)
 
     async def targets(discovery, *_):
-        listed = (each for each in story.of(discovery.place) if each.is_listed(now_s()))
-        jobs = {f"http://{host}:80/metrics": each.job for each in listed for host in hosts(each)}
-        return {url: given(url)._replace(listings=labelled(job=job)) for url, job in jobs.items()}
+        listed = (each for each in story.of(urlsplit(discovery.place).hostname) if each.is_listed(now_s()))
+        by_url = {f"http://{host}:80/metrics": each for each in listed for host in hosts(each)}
+        return {
+            url: given(url)._replace(listings=labelled(job=each.job), every_s=each.every_s)
+            for url, each in by_url.items()
+        }
 
     answer_with(fetch, monkeypatch)
     monkeypatch.setattr(Discovery, "targets", targets)
@@ -73,7 +76,7 @@ async def read(story, servers, monkeypatch):
 
 async def follow(story, servers, cluster):
     for span in story.agent_runs:
-        await run_agent(servers, span, Scraping((), (cluster,), (), EVERY_S * S), cluster)
+        await run_agent(servers, span, Scraping((), (f"http://{cluster}",), (), EVERY_S * S), cluster)
 
 
 async def run_agent(servers, span, scraping, cluster="a", name="agent"):

@@ -1,7 +1,7 @@
 """What truly happens to a fleet, whatever reads it. A driver turns this into the bytes of its kind of source.
 
 Times are in seconds from the start of block 0. Blocks last 300 s, of which the first 60 are washout, and the
-odd ones are on treatment. Each process is sampled every 10 s.
+odd ones are on treatment. Each process is sampled every 10 s, unless it says otherwise.
 """
 
 import math
@@ -63,6 +63,11 @@ class Process:
     pace: float = PACE
     arms: bytes = bytes([0, 1])
     """Those of its blocks, again and again."""
+    every_s: float = EVERY_S
+    idle: tuple[Span, ...] = ()
+    """It answers, and its requests hang."""
+    has_route: tuple[Span, ...] = ()
+    """It has a series of one more route, with no requests. Only a store shows it."""
 
     def lives(self, at_s):
         return self.from_s <= at_s < self.to_s
@@ -85,7 +90,9 @@ class Process:
         """For how much of that time it took requests."""
         from_s = max(from_s, self.from_s)
         to_s = min(to_s, self.to_s - 15 * (self.ends == "in order"))
-        away_s = sum(max(min(to_s, end_s) - max(from_s, start_s), 0) for start_s, end_s in self.outages)
+        away_s = sum(
+            max(min(to_s, end_s) - max(from_s, start_s), 0) for start_s, end_s in self.outages + self.idle
+        )
         return max(to_s - from_s - away_s, 0)
 
     def counters(self, at_s):
@@ -113,6 +120,10 @@ class Story:
     rules: tuple[SeriesRule, ...] = RULES
     agent_away: tuple[Span, ...] = ()
     """It is stopped in order, and started again."""
+    wait_s: int = 40
+    """`--samples-within`."""
+    new_series_s: float = 0
+    """A store takes so long to show a new series, from when it gets its first sample."""
 
     @property
     def agent_runs(self):

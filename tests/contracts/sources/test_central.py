@@ -2,11 +2,12 @@
 
 import pytest
 
+from switchback.agent.central.store import QueryRefusedError
 from switchback.wire.series import SeriesRule
 from tests.agent.series.meters import S, T, us
 from tests.contracts.sources import central
 from tests.contracts.sources.servers import Seen, now_s
-from tests.contracts.sources.story import BLOCK_S, PACE, RULES, Process, Story, fleet
+from tests.contracts.sources.story import BLOCK_S, PACE, RULES, SIZE, Process, Story, fleet
 from tests.contracts.sources.test_sources import anywhere, assert_counted, deaths_in
 
 LONG = ((400, 700),)
@@ -208,3 +209,23 @@ def test_a_new_series_that_the_store_shows_late_still_counts(read, stored):
     stored(into)
     seen = read(fleet())["a"]
     assert sum(seen.values("error", 1)) == 2 * 7 and not seen.named("error", 1)
+
+
+@pytest.mark.parametrize("refused", ["depth", "failed", "cluster"], ids=["a gauge", "a numerator", "all"])
+def test_a_query_that_is_refused_costs_only_its_own_metric(read, monkeypatch, refused):
+    """A store that refuses all has failed, so blocks wait for it."""
+    ask = central.Store.ask
+
+    async def refusing(store, path, fields, kind):
+        if refused in fields["query"] and 320 < now_s() < 800:
+            raise QueryRefusedError("Prometheus refused the query")
+        return await ask(store, path, fields, kind)
+
+    monkeypatch.setattr(central.Store, "ask", refusing)
+    seen, whole = (read(story := fleet(rules=(*RULES, SIZE)))["a"], 2 * 240 * PACE)
+    own = {"depth": "queue", "failed": "error"}.get(refused)
+    for metric, count in ("error", whole), ("size", whole), ("queue", 48):
+        assert len(seen.values(metric, 1)) == pytest.approx(count * (metric != own), rel=0.05)
+        assert bool(seen.named(metric, 1)) == (metric == own)
+    assert_counted(story, seen, [3])
+    assert not deaths_in(story, seen) and any("refused" in each for each in seen.problems)

@@ -6,14 +6,19 @@
 4. A source that does not say who it is gets a clear refusal.
 """
 
+import asyncio
 import math
 from pathlib import Path
 
 import pytest
 
 import switchback
+from switchback.agent.options import Scraping
+from switchback.agent.series.fetch import Answer
+from tests.contracts.sources import scraped
 from tests.contracts.sources.drivers import DRIVERS
 from tests.contracts.sources.ledgers import BLOCKS, METRICS, TREATED
+from tests.contracts.sources.servers import Servers, now_s
 from tests.contracts.sources.story import (
     BLOCK_S,
     DEPTH,
@@ -26,6 +31,7 @@ from tests.contracts.sources.story import (
     Story,
     fleet,
 )
+from verification.simulation.loop import simulate
 
 WHEN_S = {"washout": 323, "kept window": 453, "last moments": 594}
 """In block 1."""
@@ -196,6 +202,56 @@ def test_a_source_that_does_not_say_who_it_is_is_refused(read, kind):
             assert not seen.values(metric, 1) and covers(seen.named(metric, 1), 360, 600)
     else:
         assert_counted(story, seen)
+
+
+@pytest.mark.parametrize("kind", ["sdk"])
+@pytest.mark.parametrize("says_who", [True, False])
+def test_processes_that_export_one_resource_are_refused(read, says_who):
+    story = Story(tuple(Process("p", from_s, says_who=says_who) for from_s in (-1000.25, -996.5)))
+    seen = read(story)["a"]
+    assert any("export the same resource" in each for each in seen.problems) != says_who
+    if says_who:
+        assert_counted(story, seen)
+    else:
+        assert not seen.values("error", 1) and covers(seen.named("error", 1), 360, 600)
+
+
+@pytest.mark.parametrize("kind", ["scraped"])
+def test_a_name_that_moves_is_followed_with_no_death(kind, monkeypatch, tmp_path):
+    """The old process idles, and answers on any connection that was kept."""
+    old, new = Process("old", idle=((450, math.inf),)), Process("new", 440, idle=((0, 450),))
+    dialled = {}
+
+    def there():
+        return old if now_s() < 450 else new
+
+    async def fetch(session, *_):
+        await asyncio.sleep(0.002)
+        return Answer(scraped.page(dialled.setdefault(session, there()), now_s()), "text/plain", None)
+
+    async def places(_):
+        return {(there().address, 80, "/metrics", "")}
+
+    async def main():
+        scraped.answer_with(fetch, monkeypatch)
+        monkeypatch.setattr("switchback.agent.series.scraper._places", places)
+        servers = Servers(story, monkeypatch, tmp_path)
+        scraping = Scraping(("http://shop:80/metrics",), (), (), EVERY_S * 10**6)
+        await scraped.run_agent(servers, *story.agent_runs, scraping)
+        return servers.seen["a"]
+
+    story = Story((old, new))
+    assert_counted(story, seen := simulate(main()), blocks=[0, 2, 3])
+    assert not deaths_in(story, seen)
+
+
+@pytest.mark.parametrize("kind", ["scraped"])
+@pytest.mark.parametrize("at_s", [450, 453, 456])
+def test_an_orderly_end_is_no_death_under_a_list_at_a_url(read, monkeypatch, at_s):
+    """Each process lives for two seconds after it leaves the list."""
+    monkeypatch.setattr(Process, "is_listed", lambda each, now_s: each.from_s <= now_s < each.to_s - 2)
+    story = Story((Process("p", to_s=at_s), Process("q", from_s=at_s - 12)), 2)
+    assert not deaths_in(story, read(story)["a"])
 
 
 def at(block, offset_s):

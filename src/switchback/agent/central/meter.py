@@ -4,6 +4,7 @@ Each process has a meter of its own, and the cluster has one stream.
 
 1. The user gives one bound: the store has a series' next sample within `wait_us` of its last. Samples are
    counted as they come, and the watermark stays that far behind the newest, for processes that are new.
+   `arrivals` keeps the same wait by the clock.
 2. It also waits for each process that has a series to read, until `routes` shows that it has ended.
 3. A process that ended while it was down, and is then replaced, has died: see `replacements`.
 4. Any other end is a vanishing, since a deploy and an eviction leave the same samples. In a washout that
@@ -19,6 +20,7 @@ from operator import and_, attrgetter
 import msgspec
 
 from switchback.agent.central import naming
+from switchback.agent.central.arrivals import Arrivals
 from switchback.agent.central.process import Process, Round, uses_of
 from switchback.agent.central.replacements import Replacements
 from switchback.agent.central.routes import Route, route_of
@@ -33,6 +35,7 @@ from switchback.agent.series.rows import MAX_ROWS
 from switchback.agent.series.rules import Rules
 from switchback.agent.series.stamps import Stamps
 from switchback.clock import SECOND_US
+from switchback.spans import Span
 from switchback.wire.batch import Death
 from switchback.wire.series import (
     MAX_PROBLEM_CHARACTERS,
@@ -51,7 +54,7 @@ class ClusterMeter:
     def __init__(self, from_us: int, wait_us: int, by: str, replica_label: str | None) -> None:
         """Nobody has counted anything after `from_us`."""
         self.watermark_us = self.newest_us = self._from_us = self._heard_us = from_us
-        self._wait_us, self._by = wait_us, by
+        self._wait_us, self._by, self._replica_label = wait_us, by, replica_label
         self._samples, self._peers = Samples(replica_label), Peers()
         self._processes: dict[Series, Process] = {}
         self._taken_us: dict[Key, int] = {}
@@ -59,29 +62,32 @@ class ClusterMeter:
         self._routes_of: dict[Series, Hashable] = {}
         self._stale_us: dict[Series, int] = {}
         """The last sample of each target that was then marked stale."""
-        self._replacements = Replacements()
+        self._replacements, self._arrivals = Replacements(), Arrivals(from_us, wait_us)
         self._paces: dict[str, float] = {}
         self._shown: set[str] = set()
         """The metrics that have had a series."""
         self._doubted: dict[str, str] = {}
         """Those that the last answer leaves in doubt for the whole cluster, each with the cause."""
+        self.refused: dict[str, str] = {}
+        """Those whose queries the store refused for the next answer, each with its reason."""
         self._rules = Rules(frozenset())
-        self._asked_us = 0
+        self.asked_us = 0
+        """The end of the last range that it took."""
 
     @property
     def asks_from_us(self) -> int:
         """Its first answer reaches further back, to show which series are old, and what parts they have."""
-        return self.watermark_us - 2 * self._wait_us * (not self._asked_us)
+        return self.watermark_us - 2 * self._wait_us * (not self.asked_us)
 
     def overdue(self, waits: int = 1) -> dict[Series, Process]:
-        due_us = self._asked_us - waits * self._wait_us
+        due_us = self.asked_us - waits * self._wait_us
         return {target: each for target, each in self._live().items() if each.scrapes.newest_us < due_us}
 
     @property
     def checks_at_us(self) -> int | None:
         """When an instant query of `up` would show which of those that are overdue have been marked stale."""
         times_us = [each.scrapes.newest_us for target, each in self.overdue().items() if target.name]
-        return min(min(times_us) + LOOKBACK_US * 4 // 5, self._asked_us) if times_us else None
+        return min(min(times_us) + LOOKBACK_US * 4 // 5, self.asked_us) if times_us else None
 
     def note_listed(self, answer: Iterable[Stored], at_us: int) -> None:
         listed = self._samples.series_of(answer)
@@ -89,13 +95,39 @@ class ClusterMeter:
             if target.name and target not in listed and each.scrapes.newest_us < at_us:
                 self._stale_us[target] = each.scrapes.newest_us
 
-    def take(self, answer: Iterable[Stored], rules: Rules, stamps: Stamps, to_us: int) -> Settled:
-        """`answer` has all that the store holds for `rules`, from `asks_from_us` until `to_us`."""
-        from_us, self._asked_us, self._rules = self.watermark_us, to_us, rules
+    @property
+    def due_us(self) -> int:
+        """From one of a process's scrapes to the next that is read, which may wait for a series.
+
+        Until that has been measured, it is the user's bound.
+        """
+        scrapes = [each.scrapes for each in self._live().values() if each.scrapes.gap_us]
+        return max((each.gap_us + each.newest_us - each.read_us for each in scrapes), default=self._wait_us)
+
+    @property
+    def awaits_backlog(self) -> bool:
+        return bool(self._arrivals.backlogs)
+
+    def note_present(self, answer: Iterable[Stored], rules: Rules, asked: Span) -> None:
+        """`answer` has only the latest samples. What came before them need not wait again at each step."""
+        window = Samples(self._replica_label).window(answer, rules, lambda _: 0, asked[0])
+        times_us = {target: _times_us(target, its) for target, its in by_target(window.timelines).items()}
+        self._arrivals.see(times_us, asked, self.watermark_us)
+
+    def take(
+        self, answer: Iterable[Stored], rules: Rules, stamps: Stamps, to_us: int, asked: Span
+    ) -> Settled:
+        """`answer` has all that the store held for `rules`, from `asks_from_us` until `to_us`."""
+        from_us, self.asked_us, self._rules = self.watermark_us, to_us, rules
         window = self._samples.window(
             answer, rules, lambda key: max(self._taken_us.get(key, 0), from_us - 1), to_us - self._wait_us
         )
-        targets, now = by_target(window.timelines), Round(rules, stamps, from_us, self._paces)
+        targets, now = by_target(window.timelines), Round(rules, stamps, from_us, self._paces, self.refused)
+        self._arrivals.see({target: _times_us(target, its) for target, its in targets.items()}, asked)
+        backlogs = self._arrivals.backlogs
+        for target in backlogs.keys() & targets.keys():
+            for timeline in targets[target].values():
+                timeline.points[:] = [each for each in timeline.points if each.end_us < backlogs[target]]
         read = self._read(targets, rules)
         for target, each in self._live().items():
             if not any(timeline.points for timeline in read.get(target, {}).values()):
@@ -109,11 +141,11 @@ class ClusterMeter:
         self.newest_us = max(self.newest_us, min(newest_us, to_us))
         settled = Settled(from_us)
         for target, each in self._live().items():
-            if self._has_ended(target, each):
+            if target not in backlogs and self._has_ended(target, each):
                 each.take(read.get(target, {}), self._taken_us, True, now)
                 self._end(target, each, each.scrapes.read_us + (each.scrapes.gap_us or 1), now, settled)
-        held_us = [each.complete_us for each in self._live().values()]
-        self._doubted = window.refused
+        held_us = [self._arrivals.whole_until_us, *(each.complete_us for each in self._live().values())]
+        self._doubted = window.refused | self.refused
         for part in now.parts if window.refused else ():  # Both copies were read until they overlapped.
             part.rows[:] = [each for each in part.rows if not each.columns.keys() <= window.refused.keys()]
         return self._settled(max(from_us, min([self.newest_us - self._wait_us, *held_us])), now, settled)
@@ -175,11 +207,10 @@ class ClusterMeter:
         """Those with a series to read. One that has no `up` first waits for it, in case that is only late."""
         read, times_us = {}, defaultdict[Hashable, list[int]](list)
         for target, timelines in targets.items():
-            own = [timelines[Key(Kind.SIGN, target)]] if target.name else list(timelines.values())
-            route = self._routes_of[target] = route_of(target, own[0].replica)
-            its_us = {each.end_us for timeline in own for each in timeline.points}
+            route = self._routes_of[target] = route_of(target, _own(target, timelines)[0].replica)
+            its_us = _times_us(target, timelines)
             times_us[route] += its_us
-            is_sure = target.name or min(its_us, default=math.inf) <= self._asked_us - self._wait_us
+            is_sure = target.name or min(its_us, default=math.inf) <= self.asked_us - self._wait_us
             if target in self._processes or (is_sure and any(uses_of(key, rules) for key in timelines)):
                 read[target] = timelines
         self._routes_of = {
@@ -250,6 +281,7 @@ class ClusterMeter:
 
     def _forget(self, before_us: int) -> None:
         """No answer reaches so far back."""
+        self._arrivals.forget(self.watermark_us)
         self._taken_us = {key: at_us for key, at_us in self._taken_us.items() if at_us >= before_us}
         self._stale_us = {key: at_us for key, at_us in self._stale_us.items() if at_us >= before_us}
         self._processes = {
@@ -257,6 +289,15 @@ class ClusterMeter:
             for target, each in self._processes.items()
             if each.is_live or each.scrapes.newest_us >= before_us
         }
+
+
+def _own(target: Series, timelines: dict[Key, Timeline]) -> list[Timeline]:
+    """Those that give the times of its scrapes."""
+    return [timelines[Key(Kind.SIGN, target)]] if target.name else list(timelines.values())
+
+
+def _times_us(target: Series, timelines: dict[Key, Timeline]) -> set[int]:
+    return {each.end_us for timeline in _own(target, timelines) for each in timeline.points}
 
 
 def _joined(parts: list[Part], stamps: Stamps) -> Iterator[Part]:

@@ -27,5 +27,5 @@ class CentralOptions(NamedTuple):
 
     @property
     def every_us(self) -> int:
-        """Between two readings. The harm watch takes a much longer silence for a loss of traffic."""
+        """Between two readings."""
         return min(self.wait_us // 8, 15 * SECOND_US)

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from switchback.agent.central.naming import Loss, name_of
 from switchback.agent.central.samples import Key, Kind, Timeline
 from switchback.agent.central.scrapes import Scrape, Scrapes
+from switchback.agent.series import identity
 from switchback.agent.series.meter import Meter
 from switchback.agent.series.peers import Peers
 from switchback.agent.series.points import Page, Reading, Series
@@ -35,6 +36,8 @@ class Round:
     earliest_us: int
     paces: dict[str, float]
     """By metric, the measurements in a microsecond of the last process to have had any."""
+    refused: dict[str, str] = field(default_factory=dict)
+    """The metrics whose series may be lacking, each with the cause."""
     parts: list[Part] = field(default_factory=list)
     losses: list[Loss] = field(default_factory=list)
     deaths: list[Death] = field(default_factory=list)
@@ -60,7 +63,7 @@ class Process:
         self.complete_us = self.answered_us = self.arrived_us = 0
         self.is_down = False
         self._wait_us, self._peers, self._from_us = wait_us, peers, from_us
-        self._dead_until_us = 0
+        self._target, self._dead_until_us = target, 0
         self._paces: dict[str, float] = {}
         self._counted_us: dict[str, int] = {}
 
@@ -102,6 +105,9 @@ class Process:
                 self._lose({use.rule.metric for use in uses_of(key, now.rules)}, (first_us, time_us), now)
             elif now.stamps.period_at(first_us - self.scrapes.gap_us) != now.stamps.period_at(time_us):
                 self.meter.increases.note_partial()  # Its first value may be of another arm.
+                lacking = {use.rule.metric for use in uses_of(key, now.rules)}
+                self._lose(lacking, (first_us - self.scrapes.gap_us, before_us), now)
+        page.unidentified = identity.of_stored(page, self._target, now.rules) | now.refused
         self.meter.see(Reading(page, time_us, time_us, (0, 0), True), now.rules, self.scrapes.longest_us)
         self._note(self.meter.settle(now.stamps, now.earliest_us), time_us, now)
         self.is_live, self.is_down, self.answered_us = True, False, time_us

@@ -1,6 +1,7 @@
 """Selectors, as a store must be asked for them. No I/O."""
 
 from collections.abc import Iterable, Mapping
+from urllib.parse import quote
 
 import msgspec
 
@@ -9,6 +10,9 @@ from switchback.agent.series.exposition import CRASHES, START
 from switchback.agent.series.points import UP
 from switchback.agent.series.rules import OVERFLOW, Rules, Term
 from switchback.schedule.selectors import Matcher, plain_name
+
+_NAMES_BYTES = 4096
+"""In one query's URL. Proxies commonly take 8 KiB, and its labels need room too."""
 
 Spellings = Mapping[str, str]
 """The names that a store has, by their plain form. Prometheus 3 may keep OpenTelemetry's dots."""
@@ -48,9 +52,19 @@ def selectors_for(rules: Rules, by: str, cluster: str, labels: Spellings) -> lis
             by_matchers.setdefault(matchers, []).append(name.replace("_", "[._]"))
     within = _equals(by, cluster, labels)
     return sorted(
-        f'{{__name__=~"{"|".join(sorted(names))}",{",".join([within, *sorted(matchers)])}}}'
+        f'{{__name__=~"{"|".join(some)}",{",".join([within, *sorted(matchers)])}}}'
         for matchers, names in by_matchers.items()
+        for some in _in_parts(sorted(names))
     )
+
+
+def _in_parts(names: list[str]) -> list[list[str]]:
+    parts, size = [list[str]()], 0
+    for name in names:
+        if (size := size + (own := len(quote(f"{name}|")))) > _NAMES_BYTES and parts[-1]:
+            parts, size = [*parts, []], own
+        parts[-1].append(name)
+    return parts
 
 
 def ups_of(by: str, cluster: str, labels: Spellings) -> str:

@@ -9,7 +9,7 @@
 
 from collections import Counter, deque
 from itertools import pairwise
-from statistics import median
+from statistics import median, median_high
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from switchback.node.stamper import FOREVER_US
 from switchback.spans import Span
 
 _CLOSE = 0.1
-"""As a share of the time between a process's scrapes."""
+"""As a share of the usual time between a process's scrapes. A hole in the store is no such time."""
 _MISSED = 2.5
 """Times that. As when an agent scrapes, one missed sample is no absence."""
 
@@ -70,7 +70,7 @@ class Scrapes:
         ready_us = self.newest_us if has_ended else min(awaited_us, default=0)
         queues, scrapes = {key: deque(its.points) for key, its in timelines.items()}, []
         for time_us, next_us in pairwise([*self._times_us(queues), FOREVER_US]):
-            gap_us = max(self._gaps_us, default=0)
+            gap_us = median_high([each for each in self._gaps_us if each <= self._wait_us] or [0])
             if time_us > ready_us:
                 break
             if time_us - self.read_us <= _CLOSE * gap_us:

@@ -7,12 +7,14 @@ import msgspec
 from switchback.agent.series.points import MAX_SERIES, Series
 
 Address = tuple[str, str]
-"""A job and an instance."""
+"""A job and an instance. VictoriaMetrics keeps those of OTLP under the names of their attributes."""
 
 
 @lru_cache(2 * MAX_SERIES)
 def address_of(series: Series) -> Address:
     labels = dict(series.labels)
+    if not labels.get("instance") and (instance := labels.get("service_instance_id")):
+        return labels.get("job") or labels.get("service_name", ""), instance
     return labels.get("job", ""), labels.get("instance", "")
 
 

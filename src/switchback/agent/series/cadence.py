@@ -37,9 +37,14 @@ def _series_of(export: Export) -> set[Series]:
     return {series for series, _ in export.page.points + export.page.levels if series.name != UP.name}
 
 
+def _timer_us(paces_us: Sequence[int]) -> int:
+    return statistics.median_high(
+        [each for each in paces_us if each >= SECOND_US] or paces_us or [USUAL_EVERY_US]
+    )
+
+
 def _patience_us(paces_us: Sequence[int]) -> int:
-    paces_us = [each for each in paces_us if each >= SECOND_US] or paces_us or [USUAL_EVERY_US]
-    return MISSED_EXPORTS * statistics.median_high(paces_us) + EXPORT_TIMEOUT_US
+    return MISSED_EXPORTS * _timer_us(paces_us) + EXPORT_TIMEOUT_US
 
 
 class Cadence:
@@ -68,6 +73,11 @@ class Cadence:
     @property
     def every_us(self) -> int:
         return statistics.median_high(self._gaps_us) if self._gaps_us else USUAL_EVERY_US
+
+    @property
+    def due_us(self) -> int:
+        """From one export to the next."""
+        return _timer_us(self._paces_us)
 
     @property
     def patience_us(self) -> int:

@@ -110,6 +110,7 @@ class Discovery:
         if not is_url(self.place):
             return await asyncio.to_thread(self.from_files)
         headers = {"Accept": "application/json", "X-Prometheus-Refresh-Interval-Seconds": f"{every_s:g}"}
+        headers["Connection"] = "close"  # Its name may move, while the old server answers on.
         answer = await fetch(session, self.place, headers, MAX_LIST_BYTES)
         self._lists = {"": self._read("", answer.body)}
         return self._merged()

@@ -42,7 +42,7 @@ _UPTIMES = (
     "rabbitmq_erlang_uptime_seconds",
     "ClickHouseAsyncMetrics_Uptime",
 )
-_OWN_AGE = re.compile(rf"\n(\w+_{START}|{'|'.join(_UPTIMES)})(?:\{{[^\n]*\}})? ([0-9.e+]+)".encode())
+_OWN_AGE = re.compile(rf"\n(\w+_{START}|{'|'.join(_UPTIMES)})(?:\{{[^\n]*\}})?[ \t]+(\S+)".encode())
 """HAProxy gives its start a prefix, as does a client that is told to. Some servers give only an uptime."""
 _LINE = re.compile(
     rb'([\w:]+(?:[ \t]*\{(?:[^"}]|"(?:[^"\\]|\\.)*")*\}|(?=[ \t])))[ \t]*(\S+)(?:[ \t]+([^#\s]+))?\s*(?:#.*)?'

@@ -6,7 +6,9 @@ a source: `create --check` refuses the metrics that read it, and their values ar
 - A page needs a start time, a run id or an uptime. Without those, a series counts if it has a start of its
   own, or describes a Kubernetes object or a container that its labels name.
 - A series on `/federate` needs the start time and the `up` of its target.
-- An SDK's own lasting connection says which process sends. Any other export needs an instance id.
+- A series in a store needs an `up` or an instance, unless it describes such an object.
+- An SDK's own lasting connection says which process sends, if it is the only one with its resource. Any other
+  export needs an instance id.
 - A Collector can lose an export and keep its connection. So what it passes on must be cumulative, and have a
   start or an `up` that would show a restart.
 """
@@ -30,6 +32,14 @@ NOT_FEDERATED = (
 NO_ID = (
     "An export has no service.instance.id, and does not come over its SDK's own connection, so several "
     "processes would pass for one. Give each process its own id"
+)
+SHARED_RESOURCE = (
+    "Several processes export the same resource, so a crash cannot be told from a shutdown. Give each its "
+    "own service.instance.id"
+)
+NO_INSTANCE = (
+    "Its stored series have no instance or service.instance.id, so several processes would pass for one, and "
+    "a crash would go unseen. Read series that keep that label"
 )
 RELAYED_DELTAS = (
     "Its deltas do not come straight from an SDK, so one that is lost would pass for idle time. Export "
@@ -57,19 +67,31 @@ def of_page(page: Page, rules: Rules) -> Refusals:
     return found
 
 
+def of_stored(page: Page, target: Series, rules: Rules) -> Refusals:
+    """`target` is the process's `up`, or else has only its job and instance."""
+    if target.name or dict(target.labels)["instance"]:
+        return {}
+    return _refuse((s for s, _ in page.points + page.levels if not describes_another(s)), rules, NO_INSTANCE)
+
+
 def describes_another(series: Series) -> bool:
     """kube-state-metrics and cAdvisor give no start of their own, and lose nothing when they restart."""
     is_container = series.name.startswith("container_") and any(label == "id" for label, _ in series.labels)
     return is_container or series.name.startswith("kube_")
 
 
-def of_export(page: Page, line: Line | None, rules: Rules, *, is_dated: bool) -> Refusals:
-    """`is_dated` is for the whole source, since a request may hold only a part of an export."""
+def of_export(
+    page: Page, line: Line | None, rules: Rules, *, is_dated: bool, has_twin: bool = False
+) -> Refusals:
+    """`is_dated` is for the whole source, since a request may hold only a part of an export.
+
+    It `has_twin` if the same resource also comes over another open connection.
+    """
     every = [series for series, _ in page.points + page.levels]
     if page.is_anonymous and not (line and line.is_kept):
         return _refuse(every, rules, NO_ID)
     if line:
-        return {}
+        return _refuse(every, rules, SHARED_RESOURCE) if page.is_anonymous and has_twin else {}
     deltas = _refuse((series for series, point in page.points if point.delta), rules, RELAYED_DELTAS)
     return deltas if is_dated else _refuse(every, rules, UNDATED) | deltas
 

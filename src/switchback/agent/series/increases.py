@@ -17,6 +17,7 @@ import msgspec
 
 from switchback.agent.series.counters import BASELINE
 from switchback.agent.series.deltas import FORGOTTEN, Deltas, starts_of
+from switchback.agent.series.expiry import Expiry
 from switchback.agent.series.intervals import DOWN, LATE, STALE, Increase, UncertainSpan
 from switchback.agent.series.lives import Lives
 from switchback.agent.series.peers import INHERITED, Peers
@@ -81,7 +82,7 @@ class Increases:
         """No increase that is still expected can end before this."""
         self.usual_us = 0
         """An increase over a longer time than this has missed a reading."""
-        self.lives = Lives()
+        self.lives, self.expiry = Lives(), Expiry()
         self.probes = 0
         """So many more readings at once would show whether the unsettled ones are of several processes."""
         self._listed_us = listed_us
@@ -177,6 +178,8 @@ class Increases:
             if (track := tracks.get(key)) is None:
                 track = tracks[key] = Track(series, point, self._unseen_from_us(point, reading))
                 self._begin(track, point, reading, was_lacking=True)
+                if identity in self._forgotten:
+                    self._note_return(series, point, reading)
                 latest_ns = self._latest_starts_ns.get(identity, 0)
                 self._latest_starts_ns[identity] = max(latest_ns, point.start_ns)
             elif (
@@ -220,6 +223,8 @@ class Increases:
             return [], []
         increases, doubts, round_ = self._increases, self._doubts, self._round
         taking_turns = self._taking_turns()
+        if self._rules:
+            self.expiry.settle(self._rules)
         self.complete_us, self.usual_us = reading.low_us, self._longest_us
         shown, gone, kept_count = set[str](), [], False
         fresh, overdue = set[str](), list[Track]()
@@ -271,6 +276,7 @@ class Increases:
 
     def _settle(self, track: Track) -> None:
         series, track.moved = track.series, False
+        track.was_growing = bool(track.base is not None and track.grown and not track.is_first)
         if track.base is not None:
             if track.grown:
                 is_undated = track.is_first and track.is_undated
@@ -372,6 +378,15 @@ class Increases:
         track.count_from_zero(point, min(born_us, self.read_us or earliest_us))
         return True
 
+    def _note_return(self, series: Series, point: Point, reading: Reading) -> None:
+        if reading.whole and point and not point.start_us and self._was_clear():
+            self.expiry.note_return(series)
+
+    def _was_clear(self) -> bool:
+        """The last reading hid no series, and was of the same process under the same rules."""
+        is_selected = self._selected_us < (self.read_us or 0)
+        return is_selected and self._round > max(self._unclear_in + 1, self._changed_in)
+
     def _was_absent(self, series: Series, point: Point, reading: Reading) -> bool:
         """The last reading would have shown it, and it has no later start of its own to go by.
 
@@ -386,15 +401,12 @@ class Increases:
                 and 0 < point.start_us < (self.read_us or 0) - reading.shifts_us[1]
                 and identity_of(series) not in self._latest_starts_ns
             )
-        return (
-            is_shown
-            and identity_of(series) not in self._forgotten
-            and self._selected_us < (self.read_us or 0)
-            and self._round > max(self._unclear_in + 1, self._changed_in)
-        )
+        return is_shown and identity_of(series) not in self._forgotten and self._was_clear()
 
     def _follow(self, key: Hashable, track: Track, point: Point, reading: Reading) -> None:
         last = track.last
+        if track.absent and track.why == HIDDEN and not track.was_growing:
+            self._note_return(track.series, point, reading)
         if track.base is None and track.absent and (track.why == RESTARTED or not last):
             track.last = point
             self._begin(track, point, reading, was_lacking=track.why == RESTARTED)

@@ -213,7 +213,8 @@ class Meter(RowMaker):
 
     def _refuse_unidentified(self, read_us: int | None, settled: Settled) -> None:
         span = read_us or max(self._opened_us, self.increases.uncounted_from_us), self._now_us
-        for metric, why in sorted((self._was_unidentified | self._unidentified).items()):
+        refused = self.increases.expiry.refused | self._was_unidentified | self._unidentified
+        for metric, why in sorted(refused.items()):
             self._findings[metric] = Finding("blind", why, "invalid")
             settled.uncertain += [self._doubt(metric, span, "")] * (span[0] < span[1])
         if not self.is_settled:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -49,6 +49,7 @@ SECOND_AGENT = (
 _GRANT_WITHIN_S, _VOUCHED_EVERY_S = 5.0, 0.25
 _PROTOBUF, _JSON = "application/x-protobuf", "application/json"
 _SAMPLED = 8
+_TURNS = 16
 _DESCRIPTORS = 5
 """For each exporter. An agent that runs out of them must stop."""
 _JSON_COST = 8
@@ -108,6 +109,8 @@ class _Exporter:
     shows_restarts: bool = False
     was_taken: bool = False
     """Its last request was."""
+    turns: deque[_Line] = field(default_factory=lambda: deque(maxlen=_TURNS))
+    """The lines of its latest requests."""
 
     @property
     def is_connected(self) -> bool:
@@ -130,7 +133,8 @@ class _Exporter:
         self.first_us = self.first_us or export.end_us
         self.shows_restarts |= identity.shows_restarts(export.page)
         is_new = export.end_us - self.first_us < self.cadence.patience_us
-        return identity.of_export(export.page, self.line, rules, is_dated=self.shows_restarts or is_new)
+        is_dated, has_twin = self.shows_restarts or is_new, _has_twin(self.turns)
+        return identity.of_export(export.page, self.line, rules, is_dated=is_dated, has_twin=has_twin)
 
 
 class Receiver:
@@ -177,12 +181,13 @@ class Receiver:
     async def sample(self, rules: Rules) -> list[tuple[Page, Rules]]:
         """What the sources in the latest requests have for these rules."""
         pages, wall_us = dict[tuple[str, frozenset[str]], Page](), self._clock.wall_us()
-        lines: dict[str, _Line | None] = {}
+        lines = defaultdict[str, list[_Line | None]](list)
         for body, is_json, line in list(self._latest):
             with contextlib.suppress(InputError):
                 _, exports = await self._parsed(body, is_json, rules, wall_us)
                 pages |= {(name, each.names): each.page for name, its in exports.items() for each in its}
-                lines |= dict.fromkeys(exports, line)
+                for name in exports:
+                    lines[name].append(line)
         by_name: dict[str, Page] = {}
         for (name, _), page in pages.items():
             whole = by_name.setdefault(name, Page())
@@ -193,7 +198,8 @@ class Receiver:
             whole.is_anonymous = page.is_anonymous
         is_dated = any(map(identity.shows_restarts, pages.values()))  # The sample may lack a part of each.
         for name, page in by_name.items():
-            page.unidentified = identity.of_export(page, lines[name], rules, is_dated=is_dated)
+            line, has_twin = lines[name][-1], _has_twin(filter(None, lines[name]))
+            page.unidentified = identity.of_export(page, line, rules, is_dated=is_dated, has_twin=has_twin)
         return [(page, rules) for page in by_name.values()]
 
     async def _parsed(
@@ -209,6 +215,7 @@ class Receiver:
         cadence, now_us = exporter.cadence, self._clock.monotonic_us
         async with self._sources.opened(name) as source:
             exporter.opened.set_result(source)
+            source.due_us = cadence.due_us
             while not self._stopping.is_set():
                 exporter.connected_us = now_us() if exporter.is_connected else exporter.connected_us
                 async with exporter.turn:
@@ -352,6 +359,7 @@ class Receiver:
         # With no Collector to lose it, and no refusal, an export that is missed shows an outage.
         is_heard = bool(exporter.line and line and exporter.was_taken)
         exporter.line, exporter.was_taken = line, False
+        exporter.turns.extend([line] if line else [])
         delay_us = arrived.high_us - end_us if end_us else offset_us
         least_us, most_us = exporter.skew.shifts_us(delay_us, offset_us)
         yielded_us = self._clock.monotonic_us()
@@ -372,7 +380,7 @@ class Receiver:
                 source.doubt((lost[0] + least_us, lost[1] + most_us), LOST, died=broke_off)
                 if source.meter:
                     source.meter.shown.note_gap(lost[1] + most_us)
-        exporter.was_taken = True
+        exporter.was_taken, source.due_us = True, cadence.due_us
         was_news, exporter.arrived_us = exporter.heard_us == exporter.arrived_us, self._clock.monotonic_us()
         exporter.heard_us = exporter.arrived_us if was_news else exporter.heard_us
 
@@ -404,10 +412,16 @@ def _resources(body: bytes, is_json: bool, rules: Rules) -> Resources:
 def _line_of(request: web.Request) -> _Line | None:
     """A Collector or a proxy can lose an export and keep its connection."""
     headers = request.headers
-    is_sdk = headers.get("User-Agent", "").startswith(("OTel-OTLP-Exporter", "OTel Go OTLP"))
+    is_sdk = headers.get("User-Agent", "").startswith(("OTel-", "OTel "))
     is_relayed = any(name in headers for name in ("Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Proto"))
     transport = request.transport if is_sdk and not is_relayed else None
     return _Line(transport, is_kept=request.keep_alive) if transport else None
+
+
+def _has_twin(lines: Iterable[_Line]) -> bool:
+    """Two of them are open. A process that has gone, or has dialled again, has closed its last."""
+    still_open = [each for each in lines if not each.transport.is_closing()]
+    return any(still_open[-1].is_beside(each) for each in still_open)
 
 
 def _has_deltas(exports: list[Export]) -> bool:

@@ -36,7 +36,9 @@ from switchback.node.stamper import FOREVER_US
 from switchback.wire.source_names import name_of
 
 MAX_BODY_BYTES = 64 << 20
-FILES_EVERY_S = 1.0
+LISTS_EVERY_S = 1.0
+"""A target that leaves in order lives only a second or two more."""
+NAMES_EVERY_S = 5.0
 PROBES_WITHIN_S = 1.0
 """For the readings that follow another at once, to show processes that answer by turns."""
 UNLISTED_WITHIN_US = 5 * SECOND_US
@@ -48,6 +50,8 @@ SAMPLED, SAMPLED_WITHIN_S = 8, 2.0
 class _Followed:
     url: str
     target: Target
+    has_moved: bool = False
+    """Its name has left an address, where the old process may still answer. What follows is a new source."""
     unlisted: bool = False
     last_listed_us: int = 0
     """Once it is unlisted."""
@@ -68,7 +72,7 @@ class Scraper:
         """By discovery."""
         self._followed: dict[str, _Followed] = {}
         self._duplicate_targets, self._turnover = DuplicateTargets(), Turnover()
-        self._duplicate_probe = asyncio.Lock()
+        self._duplicate_probe, self._lookups = asyncio.Lock(), asyncio.Semaphore(2)
         self._lists: list[Source] = []
         self._stopping = asyncio.Event()
 
@@ -81,7 +85,7 @@ class Scraper:
     async def run(self) -> None:
         """Return once stopped, and every source is closed."""
         async with new_session() as session, asyncio.TaskGroup() as tasks:
-            self._follow(tasks, session, 0)
+            self._follow(tasks, 0)
             for place in self._scraping.discoveries:
                 tasks.create_task(self._discover(tasks, session, Discovery(place, self._scraping.matchers)))
             await self._stopping.wait()
@@ -101,7 +105,7 @@ class Scraper:
                     )
         return found
 
-    def _follow(self, tasks: asyncio.TaskGroup, session: aiohttp.ClientSession, listed_us: int) -> None:
+    def _follow(self, tasks: asyncio.TaskGroup, listed_us: int) -> None:
         listed = merged(pair for each in self._listed.values() for pair in each.items())
         for url, each in self._followed.items():
             if listed.get(url) != each.target:
@@ -110,13 +114,13 @@ class Scraper:
                 each.changed.set()
         for url in () if self._stopping.is_set() else listed.keys() - self._followed.keys():
             self._followed[url] = _Followed(url, listed[url])
-            tasks.create_task(self._read(session, self._followed[url], listed_us))
+            tasks.create_task(self._keep(self._followed[url], listed_us))
 
     async def _discover(
         self, tasks: asyncio.TaskGroup, session: aiohttp.ClientSession, discovery: Discovery
     ) -> None:
         """It is a source too, with no series. It is named missing while a target could have come unseen."""
-        every_s = self._every_s if "://" in discovery.place else min(self._every_s, FILES_EVERY_S)
+        every_s = min(self._every_s, LISTS_EVERY_S)
         listed_us, failure, had_failed = 0, "", False
         name = name_of(discovery.place, f"{self._sources.agent}'s list ")
         async with self._sources.opened(name, "reader") as own:
@@ -128,7 +132,7 @@ class Scraper:
                     failure = discovery.failure
                 except SwitchbackError as error:
                     failure = str(error)
-                self._follow(tasks, session, listed_us)
+                self._follow(tasks, listed_us)
                 if failure:
                     own.say(f"Some targets may be unknown, since {failure}.")
                     own.rest(patience_us=0)
@@ -151,9 +155,25 @@ class Scraper:
         earlier = [at_us for at_us in leaving if blocks_at(own.grant_state, at_us) != blocks]
         return min(earlier + self._turnover.awaited_from_us(now.low_us, blocks), default=FOREVER_US)
 
-    async def _read(self, session: aiohttp.ClientSession, followed: _Followed, listed_us: int) -> None:
-        url, loop = followed.url, asyncio.get_running_loop()
-        places, name = await _places(url), name_of(url)
+    async def _keep(self, followed: _Followed, listed_us: int) -> None:
+        """Each source has connections of its own, which end with it."""
+        while True:
+            places, followed.has_moved = await _places(followed.url), False
+            watching = asyncio.create_task(_watch_name(followed, places, self._lookups))
+            try:
+                async with new_session() as session:
+                    await self._read(session, followed, places, listed_us)
+            finally:
+                watching.cancel()
+            if followed.unlisted or not followed.has_moved:
+                break
+            listed_us = 0
+        del self._followed[followed.url]
+
+    async def _read(
+        self, session: aiohttp.ClientSession, followed: _Followed, places: set[Place], listed_us: int
+    ) -> None:
+        url, loop, name = followed.url, asyncio.get_running_loop(), name_of(followed.url)
         addresses = [address for address, *_ in places]
         followed.is_local = is_local(urlsplit(url).hostname or "", addresses)
         if followed.is_local:
@@ -163,7 +183,7 @@ class Scraper:
             followed.share = Share(url, source, self._duplicate_targets, is_local=followed.is_local)
             self._duplicate_targets.add(url, places)
             while not (source.ready or followed.unlisted):
-                await source.until_ready(FILES_EVERY_S)
+                await source.until_ready(LISTS_EVERY_S)
             for own in () if source.ready else self._lists:  # It came and went while no server answered.
                 own.name_unread(listed_us)
             followed.is_known = True
@@ -174,7 +194,7 @@ class Scraper:
                 source.stand_aside()
             phase, answered = source.link.random.random(), False
             while source.ready:
-                leaving, listings = followed.unlisted, followed.target.listings
+                leaving, listings = followed.unlisted or followed.has_moved, followed.target.listings
                 followed.changed.clear()
                 answered = await self._scrape(session, followed, source)
                 if leaving:
@@ -186,7 +206,6 @@ class Scraper:
                     await _wait(followed.changed, (phase * every_s - loop.time()) % every_s)
             source.end(await self._ending(session, followed, source, answered))
             self._duplicate_targets.remove(url)
-        del self._followed[url]
 
     async def _ending(
         self, session: aiohttp.ClientSession, followed: _Followed, source: Source, answered: bool
@@ -195,7 +214,7 @@ class Scraper:
             return bool(source.meter and source.meter.increases.is_moving)
 
         if answered and is_moving() and not self._stopping.is_set():
-            await _wait(self._stopping, min(self._every_s, FILES_EVERY_S))  # It may be draining.
+            await _wait(self._stopping, min(self._every_s, LISTS_EVERY_S))  # It may be draining.
             answered = await self._scrape(session, followed, source) and not is_moving()
         is_overdue = source.silent_us > self._patience_us(followed) + TIMEOUT_S * SECOND_US
         if self._stopping.is_set() and any(followed.url in each for each in self._listed.values()):
@@ -204,7 +223,10 @@ class Scraper:
             return "uncertain" if followed.is_local and has_gone and not is_overdue else "handed_over"
         if answered:
             return "complete"
-        if is_overdue or (source.problem and self._paired(source, followed.last_listed_us, arrives=False)):
+        if is_overdue or (
+            source.problem
+            and (followed.has_moved or self._paired(source, followed.last_listed_us, arrives=False))
+        ):
             return "unread"
         return "uncertain"
 
@@ -225,6 +247,7 @@ class Scraper:
         return int(self._every_s_of(followed) * SECOND_US) + UNLISTED_WITHIN_US
 
     async def _scrape(self, session: aiohttp.ClientSession, followed: _Followed, source: Source) -> bool:
+        source.due_us = int(self._every_s_of(followed) * SECOND_US)
         try:
             # Another agent's target is read too. It may be another process, or another name for some server.
             if not (source.rules.rules and (source.owns or source.is_anothers)):
@@ -269,7 +292,7 @@ class Scraper:
             self._duplicate_targets.see(url, reading, likeness)
             if self._duplicate_targets.duplicate_probe_for(url):
                 await self._hold_duplicate_probe(
-                    session, url, SAMPLED_WITHIN_S + 2 * (ended.high_us - began.low_us) / SECOND_US
+                    url, SAMPLED_WITHIN_S + 2 * (ended.high_us - began.low_us) / SECOND_US
                 )
             if last := followed.share.resumed():
                 await source.see(last, rules, longest_us)
@@ -295,7 +318,7 @@ class Scraper:
         followed.share.claim()
         return True
 
-    async def _hold_duplicate_probe(self, session: aiohttp.ClientSession, url: str, within_s: float) -> None:
+    async def _hold_duplicate_probe(self, url: str, within_s: float) -> None:
         """One at a time, since it settles every target that was waiting for one as it began."""
 
         async def read_all(urls: set[str]) -> dict[str, Counts]:
@@ -308,7 +331,7 @@ class Scraper:
                     counts[each.url] = await self._sources.parsed(len(answer.body), count)
             return counts
 
-        async with self._duplicate_probe:
+        async with self._duplicate_probe, new_session() as session:
             if not (due := self._duplicate_targets.duplicate_probe_for(url)):
                 return
             likeness, urls = due
@@ -357,6 +380,18 @@ def _shift_us(answer: Answer, began: Interval, ended: Interval, own_us: int) -> 
     # A date is in whole seconds, and some servers renew theirs only once a second.
     date_us = answer.second * SECOND_US
     return min(max(own_us, began.low_us - date_us - 2 * SECOND_US), ended.high_us - date_us)
+
+
+async def _watch_name(followed: _Followed, places: set[Place], lookups: asyncio.Semaphore) -> None:
+    """A lookup that fails says nothing. Few run at once, or a silent DNS would take every thread."""
+    is_address = urlsplit(followed.url).hostname in {address for address, *_ in places}
+    while not (is_address or followed.has_moved):
+        await asyncio.sleep(NAMES_EVERY_S)
+        async with lookups:
+            found = await _places(followed.url)
+        followed.has_moved, places = bool(found and places - found), places | found
+        if followed.has_moved:
+            followed.changed.set()
 
 
 async def _places(url: str) -> set[Place]:

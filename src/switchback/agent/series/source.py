@@ -59,6 +59,8 @@ stopped answering."""
 
 _NO_ROWS = Part([], 0, 0)
 _ANSWERED_WITHIN_US = SECOND_US
+_DUE_STEP_US = 5 * SECOND_US
+"""A pace that wavers must not make a new state each time."""
 
 log = logging.getLogger("switchback")
 
@@ -108,6 +110,8 @@ class Source(AgentStream):
         self.away_from_us = 0
         """When the last stream of this OTLP port ended, if it has had one."""
         self._takes_deltas = self._may_be_another = False
+        self.due_us = self.lag_us = 0
+        """As in `SourceState`. It lags by at least the first."""
         self.central: SourceState | None = None
         """Set if it stands for a whole cluster in a central store."""
 
@@ -466,6 +470,7 @@ class Source(AgentStream):
         )
         problems += self.meter.problems() if self.meter else ()
         problems += self.central.problems if self.central else ()
+        due_us = -(-self.due_us // _DUE_STEP_US) * _DUE_STEP_US
         told, self._told = (
             self._told,
             SourceState(
@@ -478,6 +483,8 @@ class Source(AgentStream):
                 lacks=self.meter.lacks[:MAX_METRICS] if self.meter else (),
                 central=self.central is not None,
                 names=self.meter.names if self.meter else (),
+                due_us=due_us,
+                lag_us=0 if self.problem else max(self.lag_us, due_us),
             ),
         )
         for each in set(self._told.problems) - set(told.problems):

@@ -28,6 +28,8 @@ class Track(msgspec.Struct, gc=False):
     gap_us: int = 0
     moved: bool = False
     """Between its last two readings."""
+    was_growing: bool = False
+    """It had an increase at its last reading, other than a first value."""
     moved_in: int = -MEMORY
     most: float = 0.0
     """Its largest increase so far."""

@@ -88,14 +88,21 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
     # Every node reports again soon after a block's end, so few that fell silent earlier outlived the block.
     outlived_us = interval_us + SENDING_US
     probably_us = min(outlived_us // 2, report_window_us(plan.end_us - plan.start_us))
-    left_us = [plan.end_us - span.from_us for span in _unreported(seal, fell_silent)]
-    near_end, at_end = (sum(left <= us for left in left_us) for us in (outlived_us, probably_us))
-    last_alive_us = [plan.end_us - left for left in left_us]
-    for death in seal.deaths.listed if seal.deaths else ():
-        last_alive_us.append(death.alive_us)
-        unseen_us = min(death.dead_us - death.alive_us, outlived_us)
-        near_end += plan.end_us - death.alive_us <= unseen_us
-        at_end += plan.end_us - death.alive_us <= min(unseen_us // 2, probably_us)
+    unreported, listed = _unreported(seal, fell_silent), seal.deaths.listed if seal.deaths else ()
+    # A source is read at a pace of its own, so it may have died at any time until it was next heard of.
+    nodes_streams = {each.stream for each in seal.roster if each.role not in ("source", "reader")}
+    unseen = [
+        (span.from_us, max(outlived_us, (span.to_us - span.from_us) * (span.reason == "unread")))
+        for span in unreported
+    ]
+    for death in listed:
+        unseen_us = death.dead_us - death.alive_us
+        unseen.append(
+            (death.alive_us, min(unseen_us, outlived_us) if death.stream in nodes_streams else unseen_us)
+        )
+    last_alive_us = [alive_us for alive_us, _ in unseen]
+    near_end = sum(plan.end_us - alive_us <= unseen_us for alive_us, unseen_us in unseen)
+    at_end = sum(plan.end_us - alive_us <= min(us // 2, probably_us) for alive_us, us in unseen)
     serving = seal.serving()
     reporting = serving - {span.stream for span in silences if span.from_us <= plan.start_us}
     nodes = max(len(reporting) + seal.unlisted_serving, 1)
@@ -135,7 +142,7 @@ def absences_of(seal: Seal, reported: int) -> tuple[float, ...]:
         sum(kept(span.from_us, span.to_us) > 0 for span in silences),
         at_start,
         len(to_the_end),
-        len(left_us) + (seal.deaths.count if seal.deaths else 0),
+        len(unreported) + (seal.deaths.count if seal.deaths else 0),
         near_end,
         at_end,
         moments(last_alive_us),

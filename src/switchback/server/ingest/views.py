@@ -41,6 +41,7 @@ def view_of(
             watermark_us=stream.watermark_us,
             silent_us=state.worked_us - stream.heard_worked_us,
             marked=stream.marked,
+            lag_us=stream.source.lag_us if stream.source and stream_id in connected else 0,
         )
         for stream_id, stream in state.roster.streams.items()
         if stream.ended_us is None

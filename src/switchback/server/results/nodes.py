@@ -31,6 +31,7 @@ def with_overdue(records: Histories, waiting: Sequence[WaitingBlock], now_us: in
         if record.halted_us is not None and block.end_us > record.halted_us:
             return False  # No result rests on it.
         late_us = now_us - block.end_us - timing.seal_delay_us(record.experiment.block_us)
+        late_us -= block.lag_us
         return late_us > (timing.SEAL_COMMIT_US if block.waiting_for else BEHIND_US)
 
     def later(block: WaitingBlock) -> int:
@@ -78,7 +79,7 @@ def _of_slowest(
     roster: RosterSummary, covering: Sequence[ExperimentRecord], now_us: int
 ) -> Iterator[Concern]:
     node, look = roster.slowest, f"switchback nodes {roster.cluster}"
-    if node.marked or (behind_us := now_us - node.watermark_us) <= BEHIND_US:
+    if node.marked or (behind_us := now_us - node.watermark_us) <= BEHIND_US + node.lag_us:
         return
     if node.silent_us > _missing_after_us(covering):
         text = (

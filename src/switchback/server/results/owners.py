@@ -407,7 +407,15 @@ def _roster_summary(view: ShardView) -> RosterSummary:
 def _first_waiting(view: ShardView) -> Iterator[WaitingBlock]:
     waiting = sorted(view.waiting, key=attrgetter("experiment", "block"))
     for experiment, (first, *later) in groupby(waiting, attrgetter("experiment")):
-        named = awaited(view, first.streams)[:NAMED_STREAMS]
+        nodes = awaited(view, first.streams)
+        lags_us = [node.lag_us for node in nodes] or [max((node.lag_us for node in view.streams), default=0)]
         yield WaitingBlock(
-            experiment, view.cluster, first.block, first.end_us, len(later), len(first.streams), named
+            experiment,
+            view.cluster,
+            first.block,
+            first.end_us,
+            len(later),
+            len(first.streams),
+            nodes[:NAMED_STREAMS],
+            lag_us=min(lags_us),
         )

@@ -30,6 +30,7 @@ from switchback.segments.store import Peer
 from switchback.server.core import Core
 from switchback.server.placement.heartbeat import Member
 from switchback.server.watch.gathered_calls import GatheredCalls
+from switchback.server.watch.reporters import Reporters
 from switchback.service.standing_calls import take_over
 from switchback.wire.batch import OwnSuspension
 from switchback.wire.frames import decode
@@ -62,6 +63,7 @@ class ShardTotals(msgspec.Struct, frozen=True, array_like=True):
     """The latest of the streams that measure: of apps, and of sources. It is 0 if there are none."""
     held: HeldTotals | None = None
     """If they were asked for. An owner of 0.7.0 gives none."""
+    reporters: Reporters = Reporters()
 
 
 def own_suspensions(answers: Iterable[ShardTotals]) -> dict[str, dict[str, OwnSuspension]]:
@@ -122,6 +124,7 @@ class Deltas(NamedTuple):
     seconds: float
     stalled: tuple[bool, bool] = (False, False)
     """Of apps, and of sources: it has some, and none has reported on any more time."""
+    reporters: Reporters = Reporters()
 
 
 class Differences:
@@ -167,12 +170,16 @@ class Differences:
                     others = totals[cluster].get(name, (0, 0))
                     grown = math.fsum([*parts, *(-part for part in old_parts)])
                     totals[cluster][name] = others[0] + count - old_count, others[1] + grown
-        shards = Counter(map(cluster_of, self._last))
+        shards, reporters = Counter(map(cluster_of, self._last)), dict[str, Reporters]()
+        for shard, last in self._last.items():
+            cluster = cluster_of(shard)
+            reporters[cluster] = last.reporters.beside(reporters.get(cluster, last.reporters))
         return {
             name: Deltas(
                 totals[name],
                 us / shards[name] / SECOND_US,
                 (stalled.get((name, 0), False), stalled.get((name, 1), False)),
+                reporters[name],
             )
             for name, us in worked_us.items()
         }

@@ -255,7 +255,13 @@ class HarmWatch:
             suspender.first_moment.missed = Readings(self._differences.opening(start_us)).of(*cells)
         reading, squares, stalled = readings.of(*cells), readings.squares(*cells), readings.stalled(*cells)
         suspensions, trip = suspender.look(
-            record, reading, now_us, neighbours, squares=squares, stalled=stalled
+            record,
+            reading,
+            now_us,
+            neighbours,
+            squares=squares,
+            stalled=stalled,
+            expected=readings.expected(*cells),
         )
         for one in suspensions[len(record.suspensions) :]:
             log.warning("suspending %s on %s: %s", name, one.where, one.why)

@@ -9,6 +9,7 @@ import numpy as np
 from switchback.ledger.fold import squares_of
 from switchback.server.watch.deltas import Deltas
 from switchback.server.watch.rules.signals import REQUESTS, Flags, Floats, Signal
+from switchback.server.watch.rules.traffic import Expected
 
 _SILENT = Deltas({}, 0, (True, True))
 
@@ -22,6 +23,8 @@ class Readings:
         self._rows = {cluster: row for row, cluster in enumerate(deltas)}
         self._seconds = np.array([each.seconds for each in self._deltas.values()], float)
         self._stalled = np.array([each.stalled for each in self._deltas.values()])
+        told = (each.reporters for each in self._deltas.values())
+        self._reporters = np.array([(each.due_s, not each.is_read, each.has_left) for each in told])
         self._totals, self._requests = cache(self._totals_of), cache(self._requests_with)
 
     def of(self, clusters: Collection[str], signals: Sequence[Signal]) -> Floats:
@@ -41,6 +44,11 @@ class Readings:
         from_series = any(each.from_series for each in signals)
         return self._stalled[[self._rows.get(name, -1) for name in clusters], int(from_series)]
 
+    def expected(self, clusters: Collection[str], signals: Sequence[Signal]) -> Expected:
+        from_series = any(each.from_series for each in signals)
+        due_s, unread, has_left = self._reporters[[self._rows.get(name, -1) for name in clusters]].T
+        return Expected(due_s * from_series, unread * from_series > 0, has_left > 0)
+
     def _column(self, signal: Signal) -> Floats:
         names = filter(None, (signal.top, signal.bottom, *signal.counted))
         totals = {
@@ -53,13 +61,13 @@ class Readings:
         return {name: self._totals(name) for name in (*parts, *map(squares_of, parts))}
 
     def _totals_of(self, metric: str) -> Floats:
-        pairs = [totals.get(metric, (0, 0)) for totals, _, _ in self._deltas.values()]
+        pairs = [totals.get(metric, (0, 0)) for totals, *_ in self._deltas.values()]
         return np.fromiter(chain.from_iterable(pairs), float).reshape(-1, 2).T
 
     def _requests_with(self, metric: str) -> Floats:
         """A request need not record the primary. But measurements of another kind are not its traffic."""
         found = [
             max((totals[name] for name in self._companions(cluster, metric) & totals.keys()), default=(0, 0))
-            for cluster, (totals, _, _) in self._deltas.items()
+            for cluster, (totals, *_) in self._deltas.items()
         ]
         return np.array(found, float).T

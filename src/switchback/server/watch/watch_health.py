@@ -21,7 +21,6 @@ from switchback.errors import FormatError
 from switchback.ledger.columns import runs_of
 from switchback.ledger.fold import Fold, RunningTotals, add_total
 from switchback.ledger.payload import unpack_payload
-from switchback.ledger.roster import Roster
 from switchback.ledger.shards import cluster_of
 from switchback.schedule.versions import ExperimentRecord, Suspension
 from switchback.server.core import OwnerCore
@@ -30,6 +29,7 @@ from switchback.server.ingest.limits import BUDGET_BYTES
 from switchback.server.ingest.owned_shard import OwnedShard, Withheld
 from switchback.server.ingest.senders import Sender
 from switchback.server.watch.deltas import ShardTotals, Watching, not_in
+from switchback.server.watch.reporters import Reporters, reporters_of, watermarks_us
 from switchback.server.watch.restarts import UNSETTLED_AFTER_S, are_too_long, read_unsettled_s
 from switchback.server.watch.rules.signals import signals_of
 from switchback.wire.batch import decode_batch
@@ -72,6 +72,7 @@ class _Seen:
     """In which the ledger's time stood still, though all its nodes were heard."""
     watermarks_at_us: int = -1
     watermarks_us: tuple[int, int] = 0, 0
+    reporters: Reporters = field(default_factory=Reporters)
     """As of the step at that time. Many watches ask between two steps."""
 
 
@@ -156,8 +157,9 @@ class WatchHealth:
                 worked_us, openings = held.ledger.state.worked_us + seen.frozen_us, held.ledger.openings()
                 own = tuple(held.ledger.own_suspensions.values())
                 if seen.watermarks_at_us != (state := held.ledger.state).at_us:
-                    seen.watermarks_at_us, seen.watermarks_us = state.at_us, _watermarks_us(state.roster)
-                told = held.ledger.kinds(), own, seen.watermarks_us
+                    seen.watermarks_at_us, seen.watermarks_us = state.at_us, watermarks_us(state.roster)
+                    seen.reporters = reporters_of(state)
+                told = held.ledger.kinds(), own, seen.watermarks_us, None, seen.reporters
                 answer = ShardTotals(name, shard.epoch, worked_us, totals, is_behind, openings, *told)
                 found.append(replace(answer, held=held.held_totals()) if watching.wants_held else answer)
         return found
@@ -249,14 +251,6 @@ class WatchHealth:
                 shard.held and shard.state.roster.active(sender.hello.stream)
             )
         return isinstance(sender.inbox[0], Send)
-
-
-def _watermarks_us(roster: Roster) -> tuple[int, int]:
-    latest_us = [0, 0]
-    for each in roster.streams.values():
-        if each.watermark_us > latest_us[each.role == "source"] and each.latest_us and each.ended_us is None:
-            latest_us[each.role == "source"] = each.watermark_us
-    return latest_us[0], latest_us[1]
 
 
 def _covering(watched: Mapping[str, Container[str]], shard: OwnedShard) -> frozenset[str]:

@@ -14,7 +14,7 @@ from switchback.server.watch.rules.before import Before
 from switchback.server.watch.rules.cells import Cells
 from switchback.server.watch.rules.signals import Flags, Floats, Signal, over
 from switchback.server.watch.rules.thresholds import FACTOR, Thresholds
-from switchback.server.watch.rules.traffic import LEAST_TELLING_RATE, Traffic
+from switchback.server.watch.rules.traffic import LEAST_TELLING_RATE, Expected, Traffic
 
 FULL_S = 17
 """Two reports of a node, wherever the looks fall."""
@@ -67,6 +67,7 @@ class Monitor:
         self._score_s, self._quiet_s = np.zeros(shape), np.full(shape, MOST_CREDIT_S, float)
         self._reported_s = np.full(clusters, -np.inf)
         """When a stream that reports its traffic last spoke of more time, with or without requests."""
+        self._was_unread = np.zeros(shape, bool)
         self._unexplained_s = np.zeros_like(self.traffic.usual)
         """The score that traffic would have if its callers were not slowed."""
         self._recent = np.zeros((2, *shape))
@@ -109,7 +110,12 @@ class Monitor:
     @property
     def unreported(self) -> Flags:
         """By cluster: its traffic is not missing from reports, since there have been none of late."""
-        return np.asarray(self._reported_s < self._looked_s - SETTLED_S)
+        return np.asarray(self._reported_s < self._looked_s - self._settled_s)
+
+    @property
+    def _settled_s(self) -> Floats:
+        """By cluster. By then a source's next reading has come too."""
+        return np.asarray(np.maximum(SETTLED_S, self.traffic.due_s[:: self.traffic.counts] + MOST_CREDIT_S))
 
     def quiet_s(self, cell: Cell) -> float:
         """Since the last look that had anything of the signal."""
@@ -127,6 +133,7 @@ class Monitor:
     def still_bad(self) -> Flags:
         """Bad, with no sign of getting better."""
         heard = (self._quiet_s <= SETTLED_S) & (self._looked_s >= self._excused_until_s)
+        heard &= ~(self.thresholds.traffic & (self.traffic.by_signal(self.traffic.has_left) > 0))
         return np.asarray((self._score_s >= self._full_s) & heard & ~self._only_clears)
 
     @property
@@ -310,8 +317,14 @@ class Monitor:
         treated: Flags,
         flipped_s: Floats,
         stalled: Flags | bool = False,
+        expected: Expected | None = None,
     ) -> None:
-        """`reading` is by part, cluster and signal: see `Signal`. The last three are by cluster."""
+        """`reading` is by part, cluster and signal: see `Signal`. The last four are by cluster."""
+        if expected:
+            reading = reading.copy()
+            reading[1:, expected.has_left[:, None] & self.thresholds.traffic] = 0
+            self.traffic.expect(expected, self.traffic.of(reading[1]))
+            stalled = stalled | (expected.unread & ~(self.traffic.usual[:: self.traffic.counts] > 0))
         passed_s, self._looked_s = max(now_s - self._looked_s, 0), now_s
         heard = reading[2] > 0
         self.has_looked = True
@@ -324,7 +337,7 @@ class Monitor:
         self._level = over(*self._recent)
         self._while_treated[:, treated] *= np.exp(-passed_s / FLICKER_S)
         self._while_treated[:, treated] += plausible[:, treated]
-        settled = (~treated & (now_s - flipped_s >= SETTLED_S))[:, None]
+        settled = (~treated & (now_s - flipped_s >= self._settled_s))[:, None]
         self.thresholds.set_for(reading, squares, treated, self.calm, self.traffic, passed_s)
         self._accept(settled)
 
@@ -336,6 +349,7 @@ class Monitor:
         was_calm = self.calm & ~self.thresholds.traffic
         self._score_s = (self._score_s + self._credit_s(reading)).clip(0, self._full_s)
         self._score_s[self.thresholds.unwatched | self._may_be_absent] = 0
+        self._judge_unread()
         self._clear_saved_work()
         missing_s = worked_s - over(requests * self._slowdown(), self.traffic.of(self.thresholds.threshold))
         self._unexplained_s = (self._unexplained_s + np.nan_to_num(missing_s)).clip(0, self.traffic.score_s)
@@ -360,6 +374,15 @@ class Monitor:
         undone = self.thresholds.reconsider(reading, treated[:, None], settled & ~passing, calm, passed_s)
         self.mistaken = undone | (self.mistaken & was_bad)
         self.traffic.learn(requests, worked_s, passed_s, *self.traffic.of(np.array([calm, self.bad])) > 0)
+
+    def _judge_unread(self) -> None:
+        """With no usual traffic, only its sources can say that nothing is read, and that this is over."""
+        traffic, unknown = self.traffic, self.thresholds.traffic & ~(self.thresholds.usual > 0)
+        was_unread, self._was_unread = self._was_unread, unknown & (traffic.by_signal(traffic.unread_s) > 0)
+        self._score_s[was_unread & unknown & ~self._was_unread] = 0
+        on_the_way_s = np.maximum(self._score_s, 1)  # So its harm is dated from when the reading stopped.
+        score_s = np.where(traffic.by_signal(traffic.silent) > 0, self._full_s, on_the_way_s)
+        self._score_s[self._was_unread] = score_s[self._was_unread]
 
     def _clear_saved_work(self) -> None:
         """See `Signal.only_clears`."""

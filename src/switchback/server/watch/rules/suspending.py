@@ -28,6 +28,7 @@ from switchback.server.watch.rules.patience import FLIP_US, MUCH_TRAFFIC, UNEXPE
 from switchback.server.watch.rules.probes import BLUR_US, age_us, is_prompt, lag_us
 from switchback.server.watch.rules.signals import Flags, Floats, signals_of
 from switchback.server.watch.rules.stages import RESUMING, TRANSITIONS, Event, moved, stage_of
+from switchback.server.watch.rules.traffic import Expected
 from switchback.spans import Span, Spans, common, length, union
 from switchback.wire.batch import OwnSuspension
 from switchback.wire.messages import Threshold
@@ -112,8 +113,9 @@ class Suspender:
         *,
         squares: Floats | None = None,
         stalled: Flags | bool = False,
+        expected: Expected | None = None,
     ) -> Decision:
-        """`Monitor.look` takes `reading` and the last two. A decision that is not stored is made again."""
+        """`Monitor.look` takes `reading` and the last three. A decision that is not stored is made again."""
         on_treatment, self._neighbours = self.on_treatment, others
         on_treatment.advance(record, now_us)
         suspensions = [
@@ -129,7 +131,9 @@ class Suspender:
                 self._tell_monitor(suspensions[index], cell, now_us)
         self._known_until_us, flipped_s = math.inf, on_treatment.flipped_us / SECOND_US
         squares = np.zeros_like(reading[0]) if squares is None else squares
-        self.monitor.look(reading, squares, now_us / SECOND_US, on_treatment.treated, flipped_s, stalled)
+        self.monitor.look(
+            reading, squares, now_us / SECOND_US, on_treatment.treated, flipped_s, stalled, expected
+        )
         for index, cell in moving.items():
             one, event = self._step(suspensions[index], cell, now_us)
             if cell and event in RESUMING and (rest := self._still_severe(one, cell, now_us)):

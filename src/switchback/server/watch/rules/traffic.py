@@ -6,9 +6,13 @@ and arrives in bursts and backlogs. So it is kept in bins, and every level here 
 A sudden loss shows against the last quarter of an hour. One that creeps up shows against the last hour, or
 the one before, once we allow for how traffic moved at this time yesterday.
 
+A source's reading covers the time since its last, so nothing is missing until the next is due.
+
 Arrays have a row for each count of each cluster, and rates are requests a second. NaN stands for what is not
 known.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -32,15 +36,24 @@ CREEP_ALLOWANCE, STEEPEST_FALL, STEEPEST_RISE = 0.9, 0.5, 1.2
 STALE_SHARE = 0.9
 """To expect of traffic that was last seen an hour ago."""
 BURST_S = 30
-"""An agent scrapes this seldom. It is assumed until the real bursts have been seen."""
+"""Assumed until the real bursts have been seen, unless a source says more."""
 BURSTS_OVER_S = 15, 600
 """They are averaged over this long at first, and in the end."""
 SILENCE_S, LEAST_MISSED = 45, 20
+"""The first is for apps, and the least for sources."""
 LEAST_SCORE_S, LEAST_SCORE_REQUESTS = 17, 55
 LEAST_TELLING_RATE = LEAST_SCORE_REQUESTS / SILENCE_S
 """A rarer count is too slow to say that traffic holds."""
 CATCH_UP_S = 120
 """After a cut, or an outage of ours, nodes deliver a backlog, which must not be learned as usual."""
+
+
+class Expected(NamedTuple):
+    """By cluster, as `watch.reporters` has it."""
+
+    due_s: Floats
+    unread: Flags
+    has_left: Flags
 
 
 class Traffic:
@@ -63,6 +76,9 @@ class Traffic:
         """It grows while a cluster's shards work, and falls three times as fast while they do not."""
         self._gap_s, self._owed_s = np.zeros((2, rows))
         """How long its reports last stopped for, and how many seconds' worth have yet to come since."""
+        self.due_s, self.unread_s = np.zeros((2, rows))
+        """How far apart its readings may be, and for how long no source has been read."""
+        self._has_begun, self.has_left = np.zeros((2, rows), bool)
 
     def of(self, values: Floats | Flags) -> Floats:
         """Its rows, from an array whose last axes are cluster and signal. Zeros if traffic is not watched."""
@@ -84,11 +100,16 @@ class Traffic:
         """So many seconds' worth are never missing by chance."""
         for_bursts_s = np.minimum(LEAST_SCORE_S + 1.5 * self._bursts_s, SILENCE_S)
         for_chance_s = over(np.full_like(self.usual, LEAST_SCORE_REQUESTS), self.usual)
-        return np.asarray(np.fmax(for_bursts_s, for_chance_s))
+        return np.asarray(np.fmax(np.fmax(for_bursts_s, for_chance_s), LEAST_SCORE_S + self.due_s))
 
     @property
     def silent(self) -> Flags:
-        return np.asarray((self._silent_s >= SILENCE_S) & (self._silent_s * self.usual >= LEAST_MISSED))
+        is_missed = (self._silent_s * self.usual >= LEAST_MISSED) | (self.unread_s >= self._overdue_s)
+        return np.asarray((self._silent_s >= self._overdue_s) & is_missed)
+
+    @property
+    def _overdue_s(self) -> Floats:
+        return np.asarray(np.maximum(SILENCE_S, LEAST_SCORE_S + self.due_s))
 
     @property
     def catching_up(self) -> Flags:
@@ -98,7 +119,8 @@ class Traffic:
     def made_up(self) -> Flags:
         """By cluster: the requests from when its reports stopped have come, or as many as the threshold
         asks."""
-        return np.asarray((self._owed_s < self._gap_s * (1 - 1 / FACTOR)) & (self._gap_s > 0))[:: self.counts]
+        has_come = (self._owed_s < self._gap_s * (1 - 1 / FACTOR)) & (self._gap_s > 0)
+        return np.asarray(has_come | ~(self.usual > 0))[:: self.counts]
 
     def recall(self, rates: Floats, is_fresh: bool) -> None:
         known = (rates > 0) & ~self._binned
@@ -152,25 +174,39 @@ class Traffic:
         self._bins[rows, : 2 * HOUR] = self.usual[rows] = self._next[rows] = np.nan
         self._open[:, rows] = self._binned[rows] = self._was_bad[rows] = False
 
+    def expect(self, expected: Expected, worked_s: Floats) -> None:
+        """What is due falls no faster than time passes, since what was held back may still be on its way."""
+        self.due_s = np.maximum(expected.due_s.repeat(self.counts), self.due_s - worked_s)
+        self.unread_s = (self.unread_s + worked_s) * expected.unread.repeat(self.counts)
+        self.has_left = expected.has_left.repeat(self.counts)
+
     def hear(self, requests: Floats, worked_s: Floats, unreported: Flags) -> None:
         """`unreported` is by cluster."""
         self._silent_s = (self._silent_s + worked_s) * (requests == 0)
         self._owed_s += worked_s - over(requests, self.usual)
-        if (stopped := unreported.repeat(self.counts) & (self._silent_s > BURST_S)).any():
+        if (
+            stopped := unreported.repeat(self.counts) & (self._silent_s > np.maximum(BURST_S, self.due_s))
+        ).any():
             self._gap_s[stopped] = self._owed_s[stopped] = self._silent_s[stopped]
-            self._steady_s[stopped & (self._silent_s >= SILENCE_S)] = 0
+            self._steady_s[stopped & (self._silent_s >= self._overdue_s)] = 0
 
     def learn(self, requests: Floats, worked_s: Floats, passed_s: float, calm: Flags, bad: Flags) -> None:
-        self._steady_s = (self._steady_s + 4 * worked_s - 3 * passed_s).clip(0, 2 * CATCH_UP_S)
+        gained_s = (4 * worked_s - 3 * passed_s) * ~self.has_left  # That is no outage of ours.
+        self._steady_s = (self._steady_s + gained_s).clip(0, 2 * CATCH_UP_S)
         steady = ~self.catching_up
         self._learn_bursts(requests, worked_s * (steady & ~bad & (self.usual > 0)))
-        self._open += np.array([requests, worked_s]) * steady
+        # A first reading covers a time that was not watched. If that may be long, it is only a first guess.
+        is_long = ~self._has_begun & ~self._binned & (self.due_s > BURST_S)
+        self._has_begun |= requests > 0
+        self._open += np.array([requests, worked_s]) * (steady & ~is_long)
         self._was_calm |= calm
         self._was_bad |= bad
         if not self._binned.all():
-            self._open[1, ~self._binned & (self._open[0] == 0)] = 0  # No node has started yet.
+            has_none = (self._open[0] == 0) & ~(self._has_begun & (self.due_s > BURST_S))
+            self._open[1, ~self._binned & has_none] = 0  # No node has started yet.
             first = ~self._binned & ~bad & (requests > 0) & steady
             self.usual[first] = self._open[0, first] / (self._open[1, first] + BURST_S)
+            self.usual[first & is_long] = (requests / (self.due_s + BURST_S))[first & is_long]
         bins, self._open_s = divmod(self._open_s + passed_s, BIN_S)
         if bins:
             self._close(min(int(bins), DAY))

@@ -1,4 +1,4 @@
-"""Open bugs of measuring with existing metrics. Each case that fails has a twin without its trigger."""
+"""Cases that once gave a wrong answer, or none. Each has a twin without its trigger."""
 
 import aiohttp
 import pytest
@@ -21,14 +21,7 @@ from tests.agent.series.test_central_meter import TIMES
 from tests.agent.series.test_central_meter import Bench as CentralBench
 
 
-def open_bug(*values, reason):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
-@pytest.mark.parametrize(
-    "cut_until_s",
-    [120, open_bug(300, reason="A backlog passes the wait at once, which is measured in the samples' time.")],
-)
+@pytest.mark.parametrize("cut_until_s", [120, 300])
 def test_a_late_cluster_waits_for_its_new_series(cut_until_s):
     """Remote write is cut from 120 s on. The store shows a new series 8 s after it gets the samples."""
 
@@ -43,50 +36,62 @@ def test_a_late_cluster_waits_for_its_new_series(cut_until_s):
     assert sum(bench.run().valid("error", 1)) == 70
 
 
-@pytest.mark.parametrize(
-    "says_when_it_began",
-    [True, open_bug(False, reason="The value with which a series returns is taken for its baseline.")],
-)
-def test_errors_in_a_series_that_expires_do_not_read_as_zero(says_when_it_began):
-    """Two errors come every 100 s, and the app drops their series while it is idle."""
+def expiring(errors, says_when_it_began=False, every_s=100):
+    """So many errors come in each block, and the app drops their series while it is idle."""
     bench = Bench(ERROR)
-    for at_s in range(5, 300, 10):
-        lines = [f'asked_total{{code="200"}} {10 * at_s}']
-        if 30 < at_s % 100 < 70:
-            lines.append('asked_total{code="500"} 2')
-            lines += [f'asked_created{{code="500"}} {T + at_s // 100 * 100 + 31}'] * says_when_it_began
+    for at_s in range(5, every_s * len(errors), 10):
+        lines, burst = [f'asked_total{{code="200"}} {10 * at_s}'], at_s // every_s
+        if 30 < at_s % every_s < 70:
+            lines.append(f'asked_total{{code="500"}} {errors[burst]}')
+            lines += [f'asked_created{{code="500"}} {T + burst * every_s + 31}'] * says_when_it_began
         bench.scrape(at_s, "\n".join(lines), started_s=-900.5)
-    count, errors = bench.settle().included("error", 1)
-    assert errors == 2 or not count
+    return bench.settle()
 
 
-@pytest.mark.parametrize(
-    "written",
-    ["1.799999123e+09", open_bug("1.799999123E9", reason="A prefixed start time is read only up to its E.")],
-)
+def test_errors_in_a_series_that_expires_count_if_it_says_when_it_began():
+    assert [expiring([2] * 4, True).included("error", block)[1] for block in range(4)] == [2] * 4
+
+
+@pytest.mark.parametrize("every_s", [100, 1000], ids=["remembered", "forgotten"])
+@pytest.mark.parametrize("errors", [[2, 2, 2, 2, 2], [2, 4, 6, 8, 10], [12, 1, 12, 1, 1]])
+def test_or_else_their_ratio_is_refused_and_does_not_read_as_zero(errors, every_s):
+    bench = expiring(errors, every_s=every_s)
+    assert any(from_s <= every_s + 30 < to_s for from_s, to_s in bench.named("error"))
+    assert [bench.included("error", burst * every_s // 100) for burst in (3, 4)] == [(0, 0)] * 2
+    assert "Export its _created times" in bench.said("error")
+
+
+def test_one_return_is_only_named():
+    bench = expiring([2, 2])
+    assert bench.included("error", 1)[0] > 800 and "expire" not in bench.said("error")
+
+
+@pytest.mark.parametrize("labels", [{}, {"job": "shop"}])
+def test_stored_series_that_do_not_say_whose_they_are_are_refused(labels):
+    bench = CentralBench(ERROR)
+    bench.store("asked_total", lambda at_s: 10 * at_s, instance="", code="200", **labels)
+    assert not bench.run().valid("error", 1) and bench.named()
+    assert any("no instance" in each.text for each in bench.meter.state().problems)
+
+
+@pytest.mark.parametrize("written", ["1.799999123e+09", "1.799999123E9"])
 def test_a_start_time_in_javas_notation_is_read_whole(written):
     """Otherwise it is the same after a crash, which is then no death."""
     body = f'asked_total{{code="200"}} 5\nshop_process_start_time_seconds {written}\n'
     assert parse_exposition(body.encode(), rules(ERROR)).started_us == us(-877)
 
 
-@pytest.mark.parametrize(
-    "label",
-    ["instance", open_bug("service_instance_id", reason="All series with no instance are one process.")],
-)
-def test_a_crash_among_pushed_series_is_seen_or_the_series_are_refused(label):
+@pytest.mark.parametrize("label", ["instance", "service_instance_id"])
+def test_a_crash_among_pushed_series_is_seen(label):
     bench = CentralBench(ERROR)
     for name, times, began_s in ("steady", TIMES, 0), ("crashed", TIMES[:15], 0), ("new", TIMES[16:], 160):
         counts = {at_s: 10 * (at_s - began_s) for at_s in times}
         bench.store("asked_total", counts.get, times, code="200", **{"instance": "", label: name})
     bench.run()
-    assert bench.deaths or bench.vanished or not bench.valid("error", 1)
+    assert (bench.deaths or bench.vanished) and bench.valid("error", 1)
 
 
-@pytest.mark.parametrize(
-    "hole_from_s",
-    [330, open_bug(30, reason="A scrape within a tenth of the longest recent gap, the hole, is dropped.")],
-)
+@pytest.mark.parametrize("hole_from_s", [330, 30])
 def test_good_samples_after_a_hole_in_the_store_all_count(hole_from_s):
     bench = CentralBench(ERROR)
     times = [at_s for at_s in range(5, 560, 10) if not hole_from_s < at_s < 390]
@@ -99,18 +104,15 @@ def test_good_samples_after_a_hole_in_the_store_all_count(hole_from_s):
     "user_agent",
     [
         "OTel-OTLP-Exporter-Python/1.27.0",
-        open_bug("OTel-OTLP-MetricsExporter-Ruby/0.3.0", reason="Ruby's SDK is taken for a Collector."),
-        open_bug("OTel OTLP Exporter Rust/0.16.0", reason="Older Rust's SDK is taken for a Collector."),
+        "OTel-OTLP-MetricsExporter-Ruby/0.3.0",
+        "OTel OTLP Exporter Rust/0.16.0",
     ],
 )
 def test_an_export_straight_from_an_sdk_is_known_by_its_connection(user_agent):
     assert _line_of(make_mocked_request("POST", "/v1/metrics", {"User-Agent": user_agent})) is not None
 
 
-@pytest.mark.parametrize(
-    "read_s",
-    [98, open_bug(88, reason="A death is taken to come within one batch of the last sign of life.")],
-)
+@pytest.mark.parametrize("read_s", [98, 88])
 def test_a_crash_between_readings_on_both_sides_of_a_flip_may_be_the_next_arms(read_s):
     """The process is read every 15 s, and control's block ends at 100 s."""
     plan = BlockPlan("e", 0, 1, Arm.CONTROL, us(0), us(100), 10 * S, S, 60 * S, ("error",))
@@ -120,9 +122,7 @@ def test_a_crash_between_readings_on_both_sides_of_a_flip_may_be_the_next_arms(r
     assert (absences.fell_silent, absences.fell_silent_near_end) == (1, 1)
 
 
-@pytest.mark.parametrize(
-    "histograms", [12, open_bug(24, reason="All of a cluster's names are in one selector, in the URL.")]
-)
+@pytest.mark.parametrize("histograms", [12, 24])
 async def test_a_query_for_many_metrics_fits_a_proxys_limit_of_8_kib(histograms, monkeypatch):
     urls = []
 

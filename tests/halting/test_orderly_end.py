@@ -1,0 +1,47 @@
+"""Traffic that leaves with all its nodes, in order, has not vanished under treatment."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from switchback.ledger.ledger import Ledger
+from switchback.ledger.records import Join, Leave, Open
+from switchback.ledger.seal import LATEST_FORMAT
+from switchback.ledger.state import State
+from switchback.schedule.experiment import Metric
+from switchback.schedule.grants import Schedule
+from switchback.schedule.versions import ExperimentRecord
+from switchback.server.watch.deltas import Deltas
+from switchback.server.watch.readings import Readings
+from switchback.server.watch.reporters import reporters_of
+from switchback.server.watch.rules.suspending import Suspender
+from tests.halting.watch_rig import plan
+from tests.schedule.world import T0, S
+
+APP, AGENT = "a" * 32, "b" * 32
+
+
+@pytest.mark.parametrize(
+    "ending", ["in order", "hangs", "loses rows", "beside an agent", "returns and hangs"]
+)
+def test_only_a_load_that_ends_in_order_is_not_suspended(ending):
+    ledger = Ledger(State(LATEST_FORMAT, "a"), is_unlogged=True)
+    record = ExperimentRecord.begin(plan("e", 0, {"x": Metric("lower")}))
+    suspender, random = Suspender(record.versions[0], T0), np.random.default_rng(0)
+    cells = suspender.on_treatment.rows, suspender.signals
+    events = {5: [Join(APP, "app", "app", T0)], 600: [Leave(APP, None)]}
+    events[5] += [Join(AGENT, "agent", "agent", T0)] * (ending == "beside an agent")
+    events[5] += map(Open, Schedule(replace(record, horizon=1)).plans("a", 0, T0 + S))
+    events[600] = {"hangs": [], "loses rows": [Leave(APP, T0 + 600 * S)]}.get(ending, events[600])
+    events[900] = [Join("c" * 32, "app", "app", T0 + 900 * S)] * (ending == "returns and hangs")
+    for second in range(5, 1200, 5):
+        ledger.advance(T0 + second * S, second * S)
+        for event in events.get(second, ()):
+            ledger.apply(event)
+        count = random.poisson(500) * (second <= 600)
+        readings = Readings({"a": Deltas({"x": (count, count)}, 5, reporters=reporters_of(ledger.state))})
+        expected = readings.expected(*cells)
+        found, _ = suspender.look(record, readings.of(*cells), T0 + second * S, expected=expected)
+        record = replace(record, suspensions=found)
+    minutes = [(one.from_us - T0) // (60 * S) for one in record.suspensions[:1]]
+    assert minutes == {"in order": [], "returns and hangs": [15]}.get(ending, [10])
