@@ -170,6 +170,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [One process, or doors and owners](one-process.md)
 - [What an idle install costs](quiet-control.md)
 - [Rounds, one tick, and one copy fewer](rounds.md)
+- [Busy doors: short turns, and a fixed share for callers](busy-doors.md)
 
 ### Storage
 

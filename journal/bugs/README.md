@@ -87,6 +87,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A deploy was taken for a rollback by hand](deploy-taken-for-a-rollback.md)
 - [A disk that `recover` left out leads at the next restart](disk-left-out-by-recover-leads.md)
 - [One disk of another history erased the metadata on all three servers](disk-of-another-history-takes-over.md)
+- [A door that was out of descriptors got healthy nodes named missing](door-out-of-descriptors.md)
 - [A door that had lost etcd and one peer sent all its nodes away](doors-empty-without-etcd-and-a-peer.md)
 - [A drained cluster hid a broken limit in the others](drained-cluster-hides-limit.md)
 - [A cluster that was drained during a hold gave a quantile a false effect](drained-cluster-moved-a-quantile.md)
@@ -446,6 +447,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A treatment that silenced its clusters late in a hold shipped](silent-holds-shipped.md)
 - [The simulator's operator marks live nodes, and seed 5250 misses its limit](simulated-operator-marks-live-nodes.md)
 - [Harm that outlasted six suspended hours got its treatment back](six-hours-gave-harm-its-treatment-back.md)
+- [A slow door sent all its nodes away](slow-door-drops-its-nodes.md)
 - [Correcting one server's clock excluded healthy nodes' rows](slewed-server-excludes-the-fleet.md)
 - [Harm that creeps or heals slowly runs for hours](slow-harm.md)
 - [Harm that heals slowly was never halted among ordinary incidents](slow-harm-among-incidents.md)

@@ -2,10 +2,14 @@
 
 import asyncio
 from collections import Counter
+from random import Random
 
 import pytest
 
+from switchback.node.link.dialer import Dialer
+from switchback.node.link.tls import TCP_TIMEOUT_S
 from switchback.wire import messages as wire
+from switchback.wire.calling import Caller
 from tests.goals import missed
 from tests.node.world import ADDRESSES, World
 from verification.simulation.loop import simulated
@@ -206,3 +210,28 @@ async def test_behind_a_load_balancer_the_configured_address_is_called_first(end
         node.record()
         assert await node.stream.flush(3)
         assert world.handshakes() == ["a:1", "a:1"]
+
+
+@simulated
+async def test_a_large_fleet_gets_past_a_silent_zone_without_a_long_pause():
+    servers, loop = [f"s{number}:1" for number in range(9)], asyncio.get_running_loop()
+
+    async def reconnecting_s(seed):
+        silent = []
+
+        async def open_connection(address, _):
+            if address in silent:
+                await asyncio.sleep(TCP_TIMEOUT_S)
+                raise TimeoutError
+            return address
+
+        dialer = Dialer(servers, open_connection, Random(seed), Caller)
+        dialer.set_redial(8)
+        number = servers.index(await dialer.connect())
+        dialer.welcomed(servers)
+        silent += servers[number % 3 :: 3]
+        began_s = loop.time()
+        await dialer.connect(at_once=True)
+        return loop.time() - began_s
+
+    assert 2 * TCP_TIMEOUT_S < max(await asyncio.gather(*map(reconnecting_s, range(200)))) < 3

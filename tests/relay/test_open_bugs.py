@@ -1,7 +1,6 @@
 """Open bugs of the clients and the doors. Each test fails until its bug is fixed."""
 
 import asyncio
-import errno
 import struct
 
 import pytest
@@ -15,7 +14,6 @@ from switchback.node.relayed.protocol import PROTOCOL, Hello
 from switchback.node.relayed.rows import ClientFile, SlotRecorder
 from switchback.node.spool.page import Shape
 from switchback.relay.files import Record, ServedFile
-from switchback.server.door import listener
 from switchback.wire.limits import MAX_METRICS
 from switchback.wire.stamp import Arm, Stamp, Status, encode_token
 from tests.agent.sample_apps import ListeningNode, as_called_by
@@ -71,22 +69,6 @@ def test_a_caller_whose_relay_is_away_is_believed_to_have_run_control(machine, m
     with switchback.connect("cache-01") as caller:
         member = carrier(caller).header(encode_token([]))
     assert reader.doubt_in(member, encode_token([Stamp("e", 1, 0, Arm.TREATMENT, Status.CONFIRMED)]))
-
-
-@is_open("Only the waiting room makes a door crowded.")
-def test_a_door_that_is_out_of_descriptors_is_crowded(monkeypatch):
-    class Listening:
-        def accept(self):
-            raise OSError(errno.EMFILE, "Too many open files")
-
-    async def is_crowded():
-        door = listener.Listener("127.0.0.1", 0, None, None)
-        door._rest = lambda *_: None
-        door._accept(Listening())
-        return door.is_crowded()
-
-    monkeypatch.setattr(listener, "CROWDED_AFTER_S", 0)
-    assert asyncio.run(is_crowded())
 
 
 @pytest.mark.parametrize(

@@ -200,12 +200,3 @@ async def test_a_full_waiting_room_does_not_spin_and_everyone_gets_in(dial, monk
     assert tries[4] - tries[0] > 0.05
     admitting.set()
     await asyncio.gather(*calls)
-
-
-async def test_urgent_writes_have_left_when_the_call_returns(dial):
-    reader, writer, echo = await dial()
-    writer.write(b"a")
-    assert await reader.read(1) == b"a"
-    dial.listener.urgently(lambda: echo.transport.write(b"halt"))
-    assert not echo.transport._unsent
-    assert await reader.readexactly(4) == b"halt"

@@ -92,7 +92,7 @@ async def test_a_wall_clock_that_is_set_never_lengthens_a_wait(patient, step_us)
         node.send(b"ping")
         await asyncio.sleep(0.05)
         clock.wall_us = lambda: system.wall_us() + step_us
-        each.read_all()
+        each.read_some()
     (waited_us,) = waits_us
     assert (waited_us or 0) <= system.monotonic_us() - before_us
 

@@ -61,11 +61,12 @@ class SimulatedDoor(SimulatedWorker):
     def waiting_tags(self) -> tuple[int, ...] | None:
         return None
 
-    def read_round(self) -> None:
-        """Every message is read as it comes."""
+    def turned_away(self) -> set[int]:
+        return set()
 
-    def urgently(self, work: Callable[[], None]) -> None:
-        work()
+    def read_round(self) -> bool:
+        """Every message is read as it comes."""
+        return False
 
     def open(self) -> None:
         self._listeners[self._address] = self.process, self.door.connection

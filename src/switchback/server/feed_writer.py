@@ -11,17 +11,21 @@ GATHER_S = 0.1
 """How long a message waits for others if nobody is waiting for its answer, unless `gather_for` says more."""
 LEAST_GAP_S = 0.04
 """Between two writes, whatever waits. An owner commits five times a second at most."""
+BEAT_S = 0.2
+"""About the same, for a process that has something for every feed all the time."""
 _LARGE_BYTES = 256 << 10
 """This much is worth a write of its own."""
 
 
 class FeedWriter:
     def __init__(self, write: Callable[[bytes], object]) -> None:
+        self.keeps_beat = False
+        """Then it writes when the process's other feeds do. Packets that leave together cost far less."""
         self._write = write
         self._loop = asyncio.get_running_loop()
         self._frames: list[bytes] = []
         self._size_bytes = 0
-        self._written_s = -inf
+        self._written_s = self._loop.time() - 2 * BEAT_S
         self._timer: asyncio.TimerHandle | None = None
         self._due_s = inf
         self._unwanted_until_s = -inf
@@ -37,6 +41,8 @@ class FeedWriter:
         self._size_bytes += len(body)
         if self._size_bytes >= _LARGE_BYTES:
             self._write_by(0)
+        elif not can_wait and self.keeps_beat:
+            self._write_by((round(self._written_s / BEAT_S) + 1) * BEAT_S)
         elif not can_wait:
             self._write_by(self._written_s + LEAST_GAP_S)
         elif self._timer is None:

@@ -8,6 +8,8 @@ from switchback.timing import COMMIT_TICK_US, SLOT_US
 
 MANY_STREAMS = 100
 """A door or an owner with fewer serves each as it speaks. With more, that would be most of its cost."""
+LARGE_DOOR = 1000
+"""A door with so many connections gathers even what cannot wait, briefly. In a recovery, nothing can."""
 _PHASE_US = SLOT_US // 4
 """Just after a time at which nodes speak."""
 _TIMER_ERROR_US = 10_000

@@ -37,6 +37,13 @@ def is_stop_of(experiment: str, stop: str) -> bool:
     return stop == experiment or stop.startswith(pause_name(experiment, ""))
 
 
+def pauses_by_experiment(experiments: Iterable[str], pauses: Iterable[str]) -> dict[str, list[str]]:
+    by_prefix: dict[str, list[str]] = {}
+    for pause in pauses:
+        by_prefix.setdefault(pause[: pause.find("/") + 1], []).append(pause)
+    return {name: by_prefix.get(pause_name(name, ""), []) for name in experiments} if by_prefix else {}
+
+
 def stops_in(grant: ExperimentGrant) -> tuple[str, ...]:
     return (grant.name, *grant.pauses) if grant.halted else grant.pauses
 

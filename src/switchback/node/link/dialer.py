@@ -7,7 +7,7 @@ address, or two to a lone one. A door that says that the call is in its queue is
 called for a long while.
 
 Even a refused call costs a server's machine two packets, and a large fleet's calls can keep it from starting.
-So its servers name a longer time between calls, which holds once two have failed.
+So its servers name a longer time between calls, which holds once more have failed than a lost zone explains.
 
 If the servers are in several regions, a node first calls one in each, and the nearest connects first.
 A node that ends up far away keeps looking for a server that connects sooner than its own could.
@@ -39,6 +39,8 @@ QUEUED_S = 20.0
 """How long a call rings alone once a door has queued it. A door that hangs is replaced sooner."""
 MOST_CALLS = 3
 """At once, to one region. A call that waits in a busy server's queue still takes a place there."""
+_QUICK_TRIES, _ZONES = 3, 3
+"""A large fleet has only as many as it takes to get past the servers of one zone."""
 SCATTER_S = 1.5
 """A server that hangs up without a word has done so on all its nodes. They call again within this time,
 or that which the servers have named. A door with few nodes names a shorter one."""
@@ -304,6 +306,7 @@ class Dialer:
     def _back_off(self) -> float:
         """The first few are short, since the next server probably works."""
         tries, self._tries = self._tries, self._tries + 1
-        if tries < (1 if self._in_large_fleet else 3):
+        zone = min(max(1, len(self._turns) // _ZONES), _QUICK_TRIES)
+        if tries < (zone if self._in_large_fleet else _QUICK_TRIES):
             return FIRST_BACKOFF_S * (1 << tries) * self._random.uniform(0.5, 1)
         return self._period_s()

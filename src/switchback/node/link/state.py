@@ -15,9 +15,9 @@ from switchback.node.spool.spool import Spool
 from switchback.node.stamper import halted_at
 from switchback.timing import BATCH_INTERVAL_US, batch_interval_us
 from switchback.wire.limits import MAX_CANDIDATES, MAX_EXPERIMENTS
-from switchback.wire.messages import ExperimentGrant, Grant, GrantedRun
+from switchback.wire.messages import Grant, GrantedRun
 from switchback.wire.replacements import as_meant
-from switchback.wire.stops import is_pause, is_stop_of, paused, stops_in
+from switchback.wire.stops import is_pause, paused, pauses_by_experiment, stops_in
 from switchback.wire.vouch import CacheReport
 
 
@@ -116,7 +116,8 @@ class LinkState:
         if held and grant.revision < held.revision:
             self.take_halts(_stops(grant), now_us)
             return False
-        lease_us = {each: one.lease_us for one in grant.experiments for each in self._pauses_of(one)}
+        heard = self._pauses_heard(grant)
+        lease_us = {each: one.lease_us for one in grant.experiments for each in heard.get(one.name, ())}
         self._pauses_heard_us = {
             name: heard_us
             for name, heard_us in self._pauses_heard_us.items()
@@ -140,10 +141,11 @@ class LinkState:
             known.get(one.name) or halted_at(one, instant_us) if one.name in names and not one.halted else one
             for one in grant.experiments
         )
-        return replace(grant, experiments=tuple(paused(one, self._pauses_of(one)) for one in experiments))
+        heard = self._pauses_heard(grant)
+        return replace(grant, experiments=tuple(paused(one, heard.get(one.name, ())) for one in experiments))
 
-    def _pauses_of(self, grant: ExperimentGrant) -> list[str]:
-        return [name for name in self._pauses_heard_us if is_stop_of(grant.name, name)]
+    def _pauses_heard(self, grant: Grant) -> dict[str, list[str]]:
+        return pauses_by_experiment((one.name for one in grant.experiments), self._pauses_heard_us)
 
     def _hold(self, grant: Grant, now_us: int) -> None:
         self.grant, self.granted_us = grant, now_us

@@ -76,6 +76,9 @@ class DoorSide(Protocol):
 class Carrier(Protocol):
     """The feed to the owner of a connection's shard."""
 
+    behind_us: int
+    """How much longer than a tick its owner's answers are taking, if a large door has just seen that."""
+
     def attach(self, connection: "Connection") -> None: ...
 
     def forward(self, connection: "Connection", message: Send | Renew | Close) -> None: ...
@@ -109,8 +112,8 @@ class Connection(NodeProtocol):
         self._unanswered_bytes, self._credit_bytes = 0, BASE_BYTES
         self._waiting_us: int | None = None
         """Since when the node has been owed an answer, and has had none."""
-        self._ping: tuple[int, int] | None = None
-        """The `sent_us` of one that waits for an Ack, which saves two packets, and when it came."""
+        self._ping: tuple[int, int, int] | None = None
+        """Of one that waits for an Ack, which saves two packets: `sent_us`, when it came, how long unread."""
         self._quickest: tuple[int, int] | None = None
         """When a Ping last showed how far the node's clock is ahead of the door's at least, and how far."""
         self._node_offset_us: int | None = None
@@ -302,7 +305,7 @@ class Connection(NodeProtocol):
                 self._feed.forward(self, message)
         else:
             came_us = self.heard_us - self.waited_us
-            self._ping = message.sent_us, came_us
+            self._ping = message.sent_us, came_us, self.waited_us
             self._urgent_pings = 0 if message.can_wait else self._urgent_pings + 1
             self._is_gaining = self._has_lost_time(message, came_us)
             if self._is_gaining and self._node_offset_us is not None:
@@ -331,10 +334,11 @@ class Connection(NodeProtocol):
             self._door.await_time_check(self)
             if self.holds_pongs:
                 return b""
-        (sent_us, came_us), self._ping = self._ping, None
+        (sent_us, came_us, unread_us), self._ping = self._ping, None
         if self._quickest and (self._node_offset_us is None or not self._is_gaining):
             self._node_offset_us = now.middle_us - now_us - self._quickest[1]
-        behind_us = max(0, now_us - (self._waiting_us or now_us) - COMMIT_TICK_US)
+        slowest_us = max(now_us - (self._waiting_us or now_us), 2 * unread_us)
+        behind_us = max(slowest_us - COMMIT_TICK_US, self._feed.behind_us if self._feed else 0)
         return encode_frame(
             Pong(sent_us, now.low_us, now.high_us, behind_us, now_us - came_us, self._door.scatter_us)
         )

@@ -7,7 +7,6 @@ reach an owner that works. A door that can serve nobody shuts its port, since a 
 
 import asyncio
 import math
-import operator
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Callable
 from itertools import takewhile
@@ -25,7 +24,7 @@ from switchback.server.placement.assignment import Assignment
 from switchback.server.placement.briefing import MOST_WITNESSES, Admissions, Briefing, Report
 from switchback.server.placement.health import HUNG_AFTER_US, Health, HealthMonitor
 from switchback.server.placement.heartbeat import Member
-from switchback.server.ticks import until_tick_us
+from switchback.server.ticks import LARGE_DOOR, until_tick_us
 from switchback.timing import BATCH_INTERVAL_US, COMMIT_TICK_US, SLOT_US
 from switchback.wire.calling import tag_of
 from switchback.wire.messages import PROTOCOL, Hello
@@ -62,11 +61,11 @@ class Port(Protocol):
     def waiting_tags(self) -> tuple[int, ...] | None:
         """Of the callers' clusters. None if they are not all known."""
 
-    def read_round(self) -> None:
-        """Read the nodes that have been left for it."""
+    def turned_away(self) -> set[int]:
+        """The tags of the callers that it has had no room for, since it was last asked."""
 
-    def urgently(self, work: Callable[[], None]) -> None:
-        """Do it now, ahead of the server's other work."""
+    def read_round(self) -> bool:
+        """Read some of the nodes that have been left for it. Return whether there are more."""
 
     def open(self) -> None: ...
 
@@ -100,7 +99,7 @@ class Door:
         self._feeds: dict[str, tuple[Feed, asyncio.Task[None]]] = {}
         """By address."""
         self._kept_out_us: dict[int, int] = {}
-        """By a cluster's tag: when one of its nodes last waited in vain for an owner that is out of reach."""
+        """By a cluster's tag: when one of its nodes last found no room here, or no way to its owner."""
         self._sent_on_us: dict[str, int] = {}
         """By stream: when it was last refused for that."""
         self._redial_us = 0
@@ -108,7 +107,7 @@ class Door:
         self._tasks = asyncio.TaskGroup()
         self._refusals: Counter[str] = Counter()
         self._cut_off = True
-        self._checked_us = self._oldest_heard_us = self._due_us = clock.monotonic_us()
+        self._checked_us = self._oldest_heard_us = self._due_us = self._looked_us = clock.monotonic_us()
         self._stalled_us = self._due_us - _SWEEP_US
         """When a sweep last came late."""
         self._doubted_us = self._time_checked_us = 0
@@ -117,6 +116,10 @@ class Door:
     @property
     def serving(self) -> bool:
         return self._admissions.current and not self._cut_off
+
+    @property
+    def _connections(self) -> int:
+        return sum(map(len, self._admitted.values()))
 
     @property
     def _is_behind(self) -> bool:
@@ -137,8 +140,9 @@ class Door:
             sweeping = self._tasks.create_task(self._make_rounds(port))
             report(Report())
             async for briefing in briefings:
-                self._follow(briefing, port)
-                self._follow_health(port)
+                self._follow(briefing)
+                self._follow_health(port, may_be_stale=True)
+                self._kept_out_us |= dict.fromkeys(port.turned_away(), self.clock.monotonic_us())
                 report(self._report())
             for task in sweeping, *(task for _, task in self._feeds.values()):
                 task.cancel()
@@ -157,10 +161,10 @@ class Door:
                 await self._sleep_until(round_us - wait_us // 2)
             await self._sleep_until(round_us)
             self.has_answered_ping = False
-            self._read_and_feed(port)
+            await self._read_and_feed(port)
             if self.has_answered_ping:
                 await asyncio.sleep((self._due_us + SLOT_US - self.clock.monotonic_us()) / SECOND_US)
-                self._read_and_feed(port)
+                await self._read_and_feed(port)
             took_us.append(self.clock.monotonic_us() - self._due_us)
             self._follow_health(port)
             self._sweep()
@@ -170,18 +174,25 @@ class Door:
                     feed.tell_of_crowd(tags)
 
     async def _sleep_until(self, due_us: int) -> None:
-        self._doubt_time_if_late()
+        self._note_if_late()
         self._due_us = due_us
         await asyncio.sleep((due_us - self.clock.monotonic_us()) / SECOND_US)
-        if (now_us := self.clock.monotonic_us()) - due_us > _SWEEP_US:
-            self._stalled_us = self._doubted_us = now_us
+        self._note_if_late()
 
-    def _doubt_time_if_late(self) -> None:
-        if self._doubted_us <= self._due_us < (now_us := self.clock.monotonic_us()) - _SWEEP_US:
-            self._doubted_us = now_us
+    def _note_if_late(self) -> None:
+        self._look_at_clock()
+        if self._looked_us - self._due_us > _SWEEP_US:
+            self._stalled_us = self._looked_us
 
-    def _read_and_feed(self, port: Port) -> None:
-        port.read_round()
+    def _look_at_clock(self) -> None:
+        """A leap would lie between two looks. A door that is late, but has looked all along, is only busy."""
+        last_us, self._looked_us = self._looked_us, self.clock.monotonic_us()
+        if self._looked_us - max(last_us, self._due_us) > _SWEEP_US:
+            self._doubted_us = self._looked_us
+
+    async def _read_and_feed(self, port: Port) -> None:
+        while port.read_round():
+            await asyncio.sleep(0)
         for feed, _ in self._feeds.values():
             feed.end_round()
 
@@ -192,7 +203,7 @@ class Door:
         self._sent_on_us = {stream: us for stream, us in self._sent_on_us.items() if us > since_us}
         return Report(
             ready=self.serving and self.now() is not None,
-            connections=sum(map(len, self._admitted.values())),
+            connections=self._connections,
             refusals=dict(self._refusals),
             denials=self._access.denials(),
             witnesses=dict(self._witnesses),
@@ -202,6 +213,7 @@ class Door:
         )
 
     def now(self) -> Interval | None:
+        self._look_at_clock()
         return self._gaps.time_by(self._time)
 
     def halted(self, hello: Hello) -> tuple[str, ...]:
@@ -268,7 +280,7 @@ class Door:
 
     def may_have_leapt(self) -> bool:
         """A leap of this machine's clocks looks like a stall. Only a second server can tell which it was."""
-        self._doubt_time_if_late()
+        self._look_at_clock()
         return self._time_checked_us < self._doubted_us
 
     def await_time_check(self, connection: Connection) -> None:
@@ -291,12 +303,12 @@ class Door:
         if connection.open:
             self._route(connection)
 
-    def _follow(self, briefing: Briefing, port: Port) -> None:
+    def _follow(self, briefing: Briefing) -> None:
         self._health.follow(briefing.contact)
         self._time, self._time_checked_us = briefing.time, briefing.time_checked_us
         self._give_time(briefing.time_checked_us)
         if briefing.admissions:
-            self._follow_admissions(briefing.admissions, port.urgently)
+            self._follow_admissions(briefing.admissions)
         if briefing.assignment:
             last, self._assignment = self._assignment, briefing.assignment
             self._redial_us = max(self._redial_us, self._assignment.redial_us)
@@ -312,25 +324,20 @@ class Door:
             for connection in early:
                 self._begin(connection, now)
 
-    def _follow_admissions(
-        self, admissions: Admissions, urgently: Callable[[Callable[[], None]], None] = operator.call
-    ) -> None:
+    def _follow_admissions(self, admissions: Admissions) -> None:
         last, self._admissions = self._admissions, admissions
         self._access.load(admissions.credentials)
-
-        def tell_of_halts() -> None:
+        if admissions.halted != last.halted:
             for (_, cluster), alike in list(self._admitted.items()):
                 if (names := admissions.halted_in(cluster)) != last.halted_in(cluster):
                     for connection in list(alike):
                         connection.tell_of_halts(names)
-
-        if admissions.halted != last.halted:
-            urgently(tell_of_halts)
         self._recheck()
 
-    def _follow_health(self, port: Port) -> None:
+    def _follow_health(self, port: Port, may_be_stale: bool = False) -> None:
+        """A briefing that has just been read may have newer ones behind it, so its age proves nothing."""
         behind = self._is_behind
-        sure = self._cut_off or self._health.contact.cut_off or not behind
+        sure = self._cut_off or self._health.contact.cut_off or not (behind or may_be_stale)
         self._cut_off = self._health.is_cut_off() and sure
         if self.serving or self._admissions.halted:
             port.open()
@@ -339,7 +346,9 @@ class Door:
         if not self.serving:
             for connection in self._all_admitted():
                 connection.refuse("unavailable", "this server is cut off from the others")
+        is_large = self._connections >= LARGE_DOOR
         for address, (feed, task) in list(self._feeds.items()):
+            feed.pace(is_large=is_large)
             apart = feed.server in self._health.contact.apart
             lost = feed.silent_us >= (_SWEEP_US if apart else UNREACHABLE_AFTER_US)
             cut_off_after_us = UNREACHABLE_AFTER_US // 2 if behind else CUT_OFF_AFTER_US
@@ -385,7 +394,7 @@ class Door:
             for connection in self._all_admitted():
                 if connection not in self._early:
                     connection.refuse("unavailable", LACKS_TIME)
-        self.scatter_us = max(_LEAST_SCATTER_US, sum(map(len, self._admitted.values())) * _SCATTER_EACH_US)
+        self.scatter_us = max(_LEAST_SCATTER_US, self._connections * _SCATTER_EACH_US)
         for connection in [c for c in self._strangers if now_us - c.heard_us > HELLO_WITHIN_US]:
             connection.abort()
         if now_us - self._oldest_heard_us > QUIET_AFTER_US:

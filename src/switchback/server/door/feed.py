@@ -58,6 +58,8 @@ class Feed:
     def __init__(self, address: str, server: str, dial: Dial, introduction: Introduce, clock: Clock) -> None:
         self.server = server
         """Whose process the owner is."""
+        self.behind_us = 0
+        """Nodes that are told so do not ask what has become of their batches."""
         self.numbers: dict[Connection, int] = {}
         self._connections: dict[int, Connection] = {}
         self._next_number = itertools.count()
@@ -98,6 +100,11 @@ class Feed:
         if self._writer:
             self._writer.say(Detach(number, silent), can_wait=bool(self.numbers) and not silent)
 
+    def pace(self, *, is_large: bool) -> None:
+        if self._writer:
+            self._writer.keeps_beat = is_large
+        self.behind_us *= is_large
+
     def end_round(self) -> None:
         if self._writer:
             self._writer.write_if_due(within_s=_DUE_WITHIN_S)
@@ -135,8 +142,11 @@ class Feed:
                 _tell_of(writer, number, connection)
             while data := await socket.read():
                 self._heard_us, self._asked_us = self._clock.monotonic_us(), None
+                is_measuring = writer.keeps_beat
                 for message in frames.feed(data):
                     if isinstance(message, Reply) and (known := self._connections.get(message.number)):
+                        if is_measuring and message.ack and message.ack.batches:
+                            is_measuring, self.behind_us = False, max(0, known.owed_us - COMMIT_TICK_US)
                         known.take(message)
                     elif isinstance(message, TellOfHalts):
                         for each in [each for each in self.numbers if each.hello.cluster == message.cluster]:

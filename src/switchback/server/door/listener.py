@@ -4,6 +4,9 @@ A door begins only a few handshakes in each turn of its loop, after it has serve
 admits callers at the rate at which it can finish with them. The rest go to its waiting room.
 They would not be quiet in the kernel's queue, which holds 4,096 and ignores the others, who then call again
 every second. Those who gave up while they waited are dropped unseen.
+
+No caller is kept out in secret, since its silence would count against it. The door tells of whoever waits, in
+the room or in the kernel, and of whoever it has no descriptor for.
 """
 
 import asyncio
@@ -13,12 +16,14 @@ import resource
 import socket
 import ssl
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 
+from switchback.clock import SECOND_US
+from switchback.server.door.read_queue import REST_S, ReadQueue, is_readable
 from switchback.server.door.rounds import Rounds
 from switchback.server.door.tls_transport import NodeProtocol, Outbox, TlsTransport
-from switchback.server.door.waiting_room import WaitingRoom, has_hung_up
+from switchback.server.door.waiting_room import WaitingRoom, caller_of, has_hung_up
 from switchback.server.fleet_time.steady_clock import SteadyClock
+from switchback.server.ticks import LARGE_DOOR
 from switchback.service.sockets import bind
 from switchback.wire.calling import delay_acknowledgements
 
@@ -27,6 +32,9 @@ MOST_WAITING = 32_768
 """Or half of the descriptors that the process may have. Each holds a few kilobytes in the kernel."""
 CROWDED_AFTER_S = 1.0
 """Of a waiting room that has not been empty."""
+_MOST_SPARE = 512
+"""Descriptors that no node gets, so that the door can still call any owner, and see who else is calling."""
+_WARN_EVERY_S = 60
 _ACCEPTS_PER_TURN = 64
 _LISTEN_BACKLOG = 8192
 _RETRY_S = 1.0
@@ -42,16 +50,20 @@ class Listener:
         self._address = host, port
         self._socket: socket.socket | None = None
         self._waiting = WaitingRoom()
-        self._most_waiting = min(MOST_WAITING, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+        descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._most_waiting = min(MOST_WAITING, descriptors // 2)
+        self._first_spare = descriptors - min(_MOST_SPARE, descriptors // 16)
+        """The kernel gives out the lowest descriptor that is free."""
+        self._turned_away: set[int] = set()
+        self._lost_unknown_s = self._warned_s = -math.inf
+        """The first is when a caller that gave no tag was last turned away."""
         self._shaking: asyncio.Task[None] | None = None
         self._empty_s = 0.0
         """When the waiting room was last empty."""
         self._unseen_since_s = math.inf
         """Since when the kernel's queue has not been empty."""
         self._outbox = Outbox()
-        self._rounds = Rounds(SteadyClock())
-        self._urgent = ThreadPoolExecutor(1, "urgent")
-        self._urgent.submit(int).result()  # A thread keeps the priority that it began with.
+        self._queue, self._rounds = ReadQueue(SteadyClock(), self._is_large), Rounds(SteadyClock())
         self._tls = tls
         self._protocol = protocol
         self._loop = asyncio.get_running_loop()
@@ -71,24 +83,30 @@ class Listener:
             self._socket = None
         self._waiting.clear()
 
-    def urgently(self, work: Callable[[], None]) -> None:
-        """The loop stands still meanwhile, so the work may use it."""
-
-        def work_and_send() -> None:
-            work()
-            self._outbox.send_all()
-
-        self._urgent.submit(work_and_send).result()
-
-    def read_round(self) -> None:
-        self._rounds.read_all()
+    def read_round(self) -> bool:
+        return self._rounds.read_some()
 
     def is_crowded(self) -> bool:
-        return bool(self._waiting) and self._loop.time() - self._empty_s >= CROWDED_AFTER_S
+        since_s = self._loop.time() - CROWDED_AFTER_S
+        return (bool(self._waiting) and self._empty_s <= since_s) or self._has_unseen(since_s)
 
     def waiting_tags(self) -> tuple[int, ...] | None:
         since_s = self._loop.time() - CROWDED_AFTER_S
-        return None if self._unseen_since_s <= since_s else self._waiting.tags(since_s)
+        return None if self._has_unseen(since_s) else self._waiting.tags(since_s)
+
+    def turned_away(self) -> set[int]:
+        tags, self._turned_away = self._turned_away, set()
+        return tags
+
+    def _has_unseen(self, since_s: float) -> bool:
+        """Whether nodes have been kept waiting since then, and nobody knows of which clusters."""
+        if self._unseen_since_s <= since_s and not (self._socket and is_readable(self._socket.fileno())):
+            self._unseen_since_s = math.inf  # `accept` fails for want of a descriptor even with no caller.
+        is_behind = self._queue.behind_us > CROWDED_AFTER_S * SECOND_US
+        return is_behind or self._unseen_since_s <= since_s or since_s <= self._lost_unknown_s
+
+    def _is_large(self) -> bool:
+        return len(self._queue) + len(self._rounds) >= LARGE_DOOR
 
     def _listen(self) -> None:
         if self._socket:
@@ -104,15 +122,31 @@ class Listener:
             if len(self._waiting) > self._most_waiting and not self._waiting.make_room():
                 return self._rest(listening, _FULL_RETRY_S)
             try:
-                self._waiting.add(listening.accept()[0], self._loop.time())
+                plain = listening.accept()[0]
             except BlockingIOError:
                 self._unseen_since_s = math.inf
-                return
+                return self._rest(listening, REST_S) if self._is_large() else None
             except ConnectionAbortedError:
                 continue
-            except OSError as error:  # It is out of descriptors, say. Callers stay in the queue.
+            except OSError as error:  # The machine is out of memory, say. Callers stay in the queue.
                 log.warning("cannot accept a node's connection: %s", error)
                 return self._rest(listening, _RETRY_S)
+            if plain.fileno() < self._first_spare:
+                self._waiting.add(plain, self._loop.time())
+            else:
+                self._turn_away(plain)
+
+    def _turn_away(self, plain: socket.socket) -> None:
+        """Another door may have room."""
+        with plain:
+            caller, now_s = caller_of(plain), self._loop.time()
+        if caller and caller.tag is not None:
+            self._turned_away.add(caller.tag)
+        else:
+            self._lost_unknown_s = now_s
+        if now_s - self._warned_s >= _WARN_EVERY_S:
+            self._warned_s = now_s
+            log.warning("turning nodes away, since a door may open no more files: raise `ulimit -n`")
 
     def _rest(self, listening: socket.socket, rest_s: float) -> None:
         """A loop that spun on callers whom it cannot accept would take time from their handshakes."""
@@ -129,5 +163,6 @@ class Listener:
             if has_hung_up(plain := self._waiting.take()):
                 plain.close()
             else:
-                TlsTransport(plain, self._tls, self._protocol(), self._outbox, self._rounds).read()
+                protocol = self._protocol()
+                TlsTransport(plain, self._tls, protocol, self._outbox, self._queue, self._rounds).read()
         await asyncio.sleep(0)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import os
 import ssl
 from collections.abc import AsyncIterator, Callable
 
@@ -20,10 +19,6 @@ _READ_BYTES = 1 << 20
 _PIECE_BYTES = 128 << 10
 """TLS copies all that it is given twice. In pieces, those copies stay in the cache."""
 _DIAL_TIMEOUT_S = 5
-NICENESS = 5
-"""A door gets a third of the CPU that an owner gets, when both want more than there is. A handshake is of no
-use until the replay or the commit that its node waits for has been done. Only halts keep the full
-priority."""
 
 
 async def keep_door(
@@ -35,7 +30,6 @@ async def keep_door(
     tls = settings.serving_tls()
     tls.num_tickets = 0  # Nodes do not resume TLS sessions, and tickets would slow a stampede.
     with contextlib.closing(Listener(settings.bind, settings.ingest_port, tls, door.connection)) as port:
-        os.nice(NICENESS)
         await door.work(port, briefings, report)
 
 

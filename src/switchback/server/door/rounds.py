@@ -1,28 +1,25 @@
 """Reading the nodes that are in no hurry together, just before their batches are needed.
 
 A process that wakes for one message finds its caches cold, and spends several times as much on it as on one
-of many. But a Pong must say for how long its Ping was held, or the wait would widen the node's clock. So only
-a connection whose bytes the kernel dates is left for a round. journal/rounds.md has the measurements.
+of many. Only a connection whose bytes the kernel dates is left for a round: see `arrivals`.
+journal/rounds.md has the measurements.
 """
 
 import asyncio
 import select
 import socket
-import struct
 import sys
-from typing import Protocol
+from collections.abc import Iterator
+from itertools import islice
 
 from switchback.clock import Clock
+from switchback.server.door.arrivals import Moment, Reader, ask_for_dates, waited_us
 from switchback.server.ticks import MANY_STREAMS
 
-_SO_TIMESTAMP = 29
-_TIMEVAL = struct.Struct("ll")
-_ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMEVAL.size)
+READS_PER_TURN = 32
+"""Or else a door that is short of CPU would spend it all on its rounds, and none on its callers."""
 
-
-class Reader(Protocol):
-    def read(self, waited_us: int | None = 0) -> None:
-        """Given for how long the first byte has been waiting at least, or None if that cannot be known."""
+_Member = tuple[socket.socket, Reader]
 
 
 class Rounds:
@@ -31,19 +28,23 @@ class Rounds:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self._loop = asyncio.get_running_loop()
-        self._members: dict[int, tuple[socket.socket, Reader]] = {}
+        self._members: dict[int, _Member] = {}
+        self._round: Iterator[_Member] | None = None
         self._is_prompt = False
-        self._began = self._read_clocks()
+        self._began = Moment.of(self._clock)
         """When the last round did."""
         if sys.platform == "linux":
             self._arrivals, self._hang_ups = select.epoll(), select.epoll()
             self._loop.add_reader(self._hang_ups.fileno(), self._read_ready, self._hang_ups)
 
+    def __len__(self) -> int:
+        return len(self._members)
+
     def add(self, plain: socket.socket, reader: Reader) -> bool:
         """Return whether this system can read it in rounds."""
         if sys.platform != "linux":
             return False
-        plain.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
+        ask_for_dates(plain)
         self._arrivals.register(plain, select.EPOLLIN)
         self._hang_ups.register(plain, select.EPOLLRDHUP)
         self._members[plain.fileno()] = plain, reader
@@ -56,12 +57,19 @@ class Rounds:
         del self._members[plain.fileno()]
         self._follow_count()
 
-    def read_all(self) -> None:
-        began = self._read_clocks()
-        if self._members:
-            self._read_ready(self._arrivals)
-            self._read_ready(self._arrivals)  # A node that has spoken twice is in a hurry, and so leaves.
-        self._began = began
+    def read_some(self) -> bool:
+        """Begin a round, or go on with it. Return whether it has more."""
+        if self._round is None:
+            self._round = self._walk()
+        for member in islice(self._round, READS_PER_TURN):
+            self._read(member)
+        return self._round is not None
+
+    def _walk(self) -> Iterator[_Member]:
+        began = Moment.of(self._clock)
+        for _ in range(2 if self._members else 0):  # One that has spoken twice is in a hurry, and so leaves.
+            yield from self._ready_in(self._arrivals)
+        self._began, self._round = began, None
 
     def _follow_count(self) -> None:
         if self._is_prompt != (len(self._members) < MANY_STREAMS):
@@ -71,26 +79,15 @@ class Rounds:
             else:
                 self._loop.remove_reader(self._arrivals.fileno())
 
+    def _ready_in(self, poller: "select.epoll") -> Iterator[_Member]:
+        """Those that leave meanwhile are passed over."""
+        ready = [(each, self._members[each]) for each, _ in poller.poll(0, len(self._members) + 1)]
+        return (member for descriptor, member in ready if self._members.get(descriptor) is member)
+
     def _read_ready(self, poller: "select.epoll") -> None:
-        for descriptor, _ in poller.poll(0, len(self._members) + 1):
-            if member := self._members.get(descriptor):
-                plain, reader = member
-                reader.read(self._waited_us(plain))
+        for member in self._ready_in(poller):
+            self._read(member)
 
-    def _waited_us(self, plain: socket.socket) -> int | None:
-        """The kernel goes by the wall clock, so what that has gained since the last round is taken off."""
-        try:
-            ((_, _, date),) = plain.recvmsg(1, _ANCILLARY_BYTES, socket.MSG_PEEK)[1]
-        except (OSError, ValueError):
-            return None
-        seconds, microseconds = _TIMEVAL.unpack(date)
-        came_us: int = seconds * 1_000_000 + microseconds
-        (from_us, was_ahead_us), (now_us, ahead_us) = self._began, self._read_clocks()
-        if 2 * from_us - now_us <= came_us <= now_us:  # It may have just missed the last round.
-            return max(0, now_us - max(came_us, from_us) - max(0, ahead_us - was_ahead_us))
-        return None
-
-    def _read_clocks(self) -> tuple[int, int]:
-        """The wall clock, and how far it is ahead of the steady one."""
-        wall_us = self._clock.wall_us()
-        return wall_us, wall_us - self._clock.monotonic_us()
+    def _read(self, member: _Member) -> None:
+        plain, reader = member
+        reader.read(waited_us(plain, self._began, self._clock))

@@ -10,6 +10,7 @@ import socket
 import ssl
 from typing import Any
 
+from switchback.server.door.read_queue import ReadQueue
 from switchback.server.door.rounds import Rounds
 
 _RECORD_BYTES = 16 << 10
@@ -63,6 +64,7 @@ class TlsTransport(asyncio.Transport):
         tls: ssl.SSLContext,
         protocol: NodeProtocol,
         outbox: Outbox,
+        queue: ReadQueue,
         rounds: Rounds,
     ) -> None:
         super().__init__()
@@ -71,6 +73,7 @@ class TlsTransport(asyncio.Transport):
         self._session: Any = tls._wrap_socket(plain, True)  # type: ignore[attr-defined]
         self._protocol = protocol
         self._outbox = outbox
+        self._queue = queue
         self._rounds = rounds
         self._in_rounds, self._is_dated = False, True
         self._unsent = bytearray()
@@ -112,7 +115,7 @@ class TlsTransport(asyncio.Transport):
             self.resume_reading()
         elif can_wait and not self._in_rounds and self._rounds.add(self._socket, self):
             self._in_rounds = True
-            self._loop.remove_reader(self._socket.fileno())
+            self._queue.discard(self._socket)
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if not self._closing:
@@ -133,13 +136,13 @@ class TlsTransport(asyncio.Transport):
         self._paused = True
         if not self._closed:
             self._leave_rounds()
-            self._loop.remove_reader(self._socket.fileno())
+            self._queue.discard(self._socket)
 
     def resume_reading(self) -> None:
         self._paused = False
         if not self._closed:
             self._leave_rounds()
-            self._loop.add_reader(self._socket.fileno(), self.read)
+            self._queue.add(self._socket, self)
 
     def is_closing(self) -> bool:
         return self._closing
@@ -157,7 +160,7 @@ class TlsTransport(asyncio.Transport):
             self._closing = self._closed = True
             self._unsent.clear()
             self._leave_rounds()
-            self._loop.remove_reader(self._socket.fileno())
+            self._queue.discard(self._socket)
             self._loop.remove_writer(self._socket.fileno())
             self._socket.close()
             self._loop.call_soon(self._protocol.connection_lost, None)

@@ -13,7 +13,7 @@ import select
 import socket
 from collections import OrderedDict, deque
 
-from switchback.wire.calling import QUEUED, caller_in
+from switchback.wire.calling import QUEUED, Caller, caller_in
 
 TELL_AFTER_S = 0.02
 """The kernel would soon confirm the ClientHello with a packet of its own."""
@@ -44,9 +44,7 @@ class WaitingRoom:
 
     def add(self, plain: socket.socket, now_s: float) -> None:
         plain.setblocking(False)
-        caller = None
-        with contextlib.suppress(OSError):
-            caller = caller_in(plain.recv(_CLIENT_HELLO_BYTES, socket.MSG_PEEK))
+        caller = caller_of(plain)
         if caller and caller.tag is not None:
             self._tags[plain] = caller.tag
         else:
@@ -90,6 +88,12 @@ class WaitingRoom:
     def _forget(self, plain: socket.socket) -> None:
         for known in self._untold, self._tags, self._untagged:
             known.pop(plain, None)
+
+
+def caller_of(plain: socket.socket) -> Caller | None:
+    with contextlib.suppress(OSError):
+        return caller_in(plain.recv(_CLIENT_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT))
+    return None
 
 
 def has_hung_up(plain: socket.socket) -> bool:
