@@ -23,6 +23,7 @@ from switchback.server.halting.halt_status import HaltStatus, UnconfirmedTarget
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.http import status
 from switchback.server.results.briefs import Basis
+from switchback.server.results.halted import left_behind
 from switchback.server.results.owners import SelfReport
 from switchback.server.results.team_view import for_its_readers
 from tests.analysis import worlds
@@ -290,3 +291,19 @@ def test_alerts_during_a_pause_of_everything_are_one_episode():
     ]
     record = replace(ExperimentRecord.begin(plan), horizon=plan.blocks, pauses=(whole, *alerts))
     assert results(panel_of(list(worlds.seals(plan))), record).verdict == "better"
+
+
+@pytest.mark.parametrize(
+    ("setting", "after_s", "named"),
+    [("policy", 20, []), ("policy", 2000, ["eviction"]), ("other", 20, ["an earlier experiment"])],
+)
+async def test_a_target_that_is_left_on_treatment_is_named_once(world, setting, after_s, named):
+    """That of a running experiment is among its own receipts."""
+    await (catalog := world.server()).create(experiment(weights={"a": 1.0}))
+    world.now_us += after_s * S
+    report = SelfReport(
+        ServerStatus(name="one", up=True, dir="", pids=[], shards=["a"]),
+        caches=[Mock(cluster="a", cache="valkey", trouble="left_on_treatment")],
+        halt_statuses=[HaltStatus("a", [UnconfirmedTarget("valkey", [setting], False, "")], [], 0, [])],
+    )
+    assert list(left_behind(catalog, [report])) == named

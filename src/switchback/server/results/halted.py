@@ -120,16 +120,27 @@ def left_behind(
 
     A `pause` of everything fails on these too. They have yet to be put within the scope.
     """
-    now_us = catalog.known_now().middle_us
+    now_us, stoppable = catalog.known_now().middle_us, _stoppable(catalog, scope)
     owing = [each for each in _halt_statuses(reports) if _owes(each)]
+    unserved = catalog.clusters() - served_clusters([each for each in reports if each.server.works])
     found = {
         name: exposures_of(catalog, record, reports, needs_quorum=False)
-        for name, record in _stoppable(catalog, scope).items()
+        for name, record in stoppable.items()
         if record.state(now_us) in ("halted", "finished")
-        if now_us < _ended_us(record) + _HANDED_OVER_US or _may_owe(catalog, record, owing, now_us)
+        if _may_owe(catalog, record, owing, now_us)
+        or (now_us < _ended_us(record) + _HANDED_OVER_US and unserved and unserved & record.clusters())
     }
     found |= _of_lost(catalog, reports, scope)
+    # A target's own word counts, even if no history explains it.
     named = {(each.cluster, each.name) for its in found.values() for each in its}
+    live = [each for each in stoppable.values() if each.state(now_us) in ("waiting", "running")]
+    named.update(
+        (one.cluster, target.cache)
+        for one in owing
+        for target in one.owing
+        for each in live
+        if each.experiment.driven_settings & {*target.settings} and one.cluster in each.experiment.weights
+    )
     found[_UNNAMED] = [
         Exposure("cache", each.cluster, each.cache, f"{each.cache} of {each.cluster}: {each.detail}", True)
         for report in reports
