@@ -21,9 +21,11 @@ from tests.schedule.world import T0, S
 APP, AGENT = "a" * 32, "b" * 32
 
 
-@pytest.mark.parametrize(
-    "ending", ["in order", "hangs", "loses rows", "beside an agent", "returns and hangs"]
-)
+STAYS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="An idle relay passes for a node.")
+ENDINGS = "in order", "hangs", "loses rows", "beside an agent", "returns and hangs"
+
+
+@pytest.mark.parametrize("ending", [*ENDINGS, pytest.param("behind a relay", marks=STAYS)])
 def test_only_a_load_that_ends_in_order_is_not_suspended(ending):
     ledger = Ledger(State(LATEST_FORMAT, "a"), is_unlogged=True)
     record = ExperimentRecord.begin(plan("e", 0, {"x": Metric("lower")}))
@@ -32,16 +34,21 @@ def test_only_a_load_that_ends_in_order_is_not_suspended(ending):
     events = {5: [Join(APP, "app", "app", T0)], 600: [Leave(APP, None)]}
     events[5] += [Join(AGENT, "agent", "agent", T0)] * (ending == "beside an agent")
     events[5] += map(Open, Schedule(replace(record, horizon=1)).plans("a", 0, T0 + S))
-    events[600] = {"hangs": [], "loses rows": [Leave(APP, T0 + 600 * S)]}.get(ending, events[600])
+    events[600] = {"hangs": [], "behind a relay": [], "loses rows": [Leave(APP, T0 + 600 * S)]}.get(
+        ending, events[600]
+    )
     events[900] = [Join("c" * 32, "app", "app", T0 + 900 * S)] * (ending == "returns and hangs")
     for second in range(5, 1200, 5):
         ledger.advance(T0 + second * S, second * S)
         for event in events.get(second, ()):
             ledger.apply(event)
+        if ending == "behind a relay":
+            relay = ledger.state.roster.streams[APP]
+            relay.clients, relay.heard_worked_us = {"app": T0} if second <= 600 else {}, second * S
         count = random.poisson(500) * (second <= 600)
         readings = Readings({"a": Deltas({"x": (count, count)}, 5, reporters=reporters_of(ledger.state))})
         expected = readings.expected(*cells)
         found, _ = suspender.look(record, readings.of(*cells), T0 + second * S, expected=expected)
         record = replace(record, suspensions=found)
     minutes = [(one.from_us - T0) // (60 * S) for one in record.suspensions[:1]]
-    assert minutes == {"in order": [], "returns and hangs": [15]}.get(ending, [10])
+    assert minutes == {"in order": [], "behind a relay": [], "returns and hangs": [15]}.get(ending, [10])
