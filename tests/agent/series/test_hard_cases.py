@@ -61,6 +61,14 @@ def test_or_else_their_ratio_is_refused_and_does_not_read_as_zero(errors, every_
     assert "Export its _created times" in bench.said("error")
 
 
+def test_an_idle_series_whose_samples_are_lost_now_and_then_is_not_refused():
+    bench = Bench(ERROR)
+    for at_s in range(5, 400, 10):
+        errors = '\nasked_total{code="500"} 7' * (at_s % 50 != 25)
+        bench.scrape(at_s, f'asked_total{{code="200"}} {10 * at_s}{errors}', started_s=-900.5)
+    assert bench.settle().included("error", 3) == (900, 0)
+
+
 def test_one_return_is_only_named():
     bench = expiring([2, 2])
     assert bench.included("error", 1)[0] > 800 and "expire" not in bench.said("error")

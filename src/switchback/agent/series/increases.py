@@ -405,7 +405,8 @@ class Increases:
 
     def _follow(self, key: Hashable, track: Track, point: Point, reading: Reading) -> None:
         last = track.last
-        if track.absent and track.why == HIDDEN and not track.was_growing:
+        was_skipped = self._round - track.seen <= _IDLE and point.count == last.count  # As by a lost sample.
+        if track.absent and track.why == HIDDEN and not (track.was_growing or was_skipped):
             self._note_return(track.series, point, reading)
         if track.base is None and track.absent and (track.why == RESTARTED or not last):
             track.last = point

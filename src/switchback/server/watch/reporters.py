@@ -1,7 +1,8 @@
 """What a roster says of who should be reporting, so that the watch need not guess from a silence. No I/O.
 
 1. A source says how far apart its readings may be. Silence begins only when the next is due.
-2. Where no source is being read, treatment that existing metrics measure runs unwatched, whatever is usual.
+2. Where no source is being read, treatment that existing metrics measure runs unwatched, even if no usual
+   traffic is known that could be missed.
 3. Where every stream has ended in order, nothing runs treatment, so no traffic has vanished under it. An
    agent that stays may be keeping apps from starting, so then it has.
 """

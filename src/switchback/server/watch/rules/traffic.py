@@ -104,7 +104,8 @@ class Traffic:
 
     @property
     def silent(self) -> Flags:
-        is_missed = (self._silent_s * self.usual >= LEAST_MISSED) | (self.unread_s >= self._overdue_s)
+        is_unread = self.unread_s >= self._overdue_s
+        is_missed = np.where(self.usual > 0, self._silent_s * self.usual >= LEAST_MISSED, is_unread)
         return np.asarray((self._silent_s >= self._overdue_s) & is_missed)
 
     @property
