@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.catalina.Context;
 import org.apache.catalina.Wrapper;
 import org.apache.catalina.startup.Tomcat;
@@ -75,8 +77,13 @@ final class Servlets extends HttpServlet {
             request.startAsync().setTimeout(1);
         } else if (manner.equals("servlet-async")) {
             AsyncContext later = request.startAsync();
-            later.setTimeout(route.equals("raise") || route.equals("break") ? 1000 : 0); // Those never complete.
+            boolean throwsLater = route.equals("raise") || route.equals("break");
+            later.setTimeout(throwsLater ? 1000 : 0); // Those never complete.
+            Thread container = Thread.currentThread();
             later.start(() -> {
+                while (throwsLater && isInRequest(container)) {
+                    LockSupport.parkNanos(1_000_000);
+                }
                 try {
                     answer(route, (HttpServletResponse) later.getResponse());
                 } catch (IOException error) {
@@ -87,6 +94,11 @@ final class Servlets extends HttpServlet {
         } else {
             answer(route, response);
         }
+    }
+
+    /** Tomcat forgets a request, and tells no listener, if its task throws while this is so. */
+    private static boolean isInRequest(Thread thread) {
+        return Arrays.stream(thread.getStackTrace()).anyMatch(each -> each.getClassName().contains(".coyote."));
     }
 
     private void answer(String route, HttpServletResponse response) throws IOException {
