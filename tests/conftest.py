@@ -101,11 +101,14 @@ def three_servers(install: Install) -> Install:
 
 @pytest.fixture
 def cli(_keep_ports_of_installs: None) -> Callable[..., subprocess.CompletedProcess[str]]:
-    """Run the `switchback` command. Unless `check=False`, the test fails if the command does."""
+    """Run the `switchback` command. Unless `check=False`, the test fails if the command does.
+
+    It has a session of its own, so that polling with it takes no CPU from the test's traffic.
+    """
 
     def run(*arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
         command = [str(Path(sys.executable).with_name("switchback")), *map(str, arguments)]
-        result = subprocess.run(command, capture_output=True, text=True)
+        result = subprocess.run(command, capture_output=True, text=True, start_new_session=True)
         assert not check or result.returncode == 0, result.stderr
         return result
 

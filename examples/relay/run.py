@@ -71,7 +71,9 @@ BUILDS = {"go": build_go, "java": build_java}
 
 
 def start_service(program: list[str], stack: ExitStack) -> tuple[subprocess.Popen, HTTPConnection]:
-    service = stack.enter_context(subprocess.Popen(program, stdout=subprocess.PIPE, text=True))
+    """Linux may share the CPU by session, so each has its own, as the relay has."""
+    service = subprocess.Popen(program, stdout=subprocess.PIPE, text=True, start_new_session=True)
+    stack.enter_context(service)
     stack.callback(service.terminate)
     return service, HTTPConnection(service.stdout.readline().strip())
 
@@ -110,7 +112,8 @@ def call_service(
 
 def run(language: str, folder: Path, stack: ExitStack) -> tuple[dict, str]:
     def start_relay() -> subprocess.Popen:
-        relay = stack.enter_context(subprocess.Popen([BIN / "switchback", "relay", folder / "relay"]))
+        command = [BIN / "switchback", "relay", folder / "relay"]
+        relay = stack.enter_context(subprocess.Popen(command, start_new_session=True))
         stack.callback(relay.terminate)
         return relay
 

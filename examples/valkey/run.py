@@ -78,7 +78,9 @@ FAULTS_LATE_S = 2
 
 
 def switchback(*arguments: object) -> str:
-    return subprocess.check_output([BIN / "switchback", *map(str, arguments)], text=True)
+    """In a session of its own, so that it takes no CPU from the traffic."""
+    command = [BIN / "switchback", *map(str, arguments)]
+    return subprocess.check_output(command, text=True, start_new_session=True)
 
 
 def await_agent(cluster: str) -> None:
