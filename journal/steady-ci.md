@@ -3,7 +3,7 @@
 ## Problem
 
 CI refused two rounds of work, each for one test of some 10,000. A model then traced the known causes, and reckoned that they explain about a fifth of the failures.
-So each known kind got a rule, and the suite now shows where the next failure is likely. [The five rules](../verification/README.md#steady-tests) are with the other advice on tests.
+So each known kind got a rule, and the suite now shows where the next failure is likely. [The rules](../verification/README.md#steady-tests) are with the other advice on tests.
 [Earlier searches](steady-tests.md) have their own page.
 
 ## Failed runs
@@ -17,6 +17,10 @@ Add a line for each failure that no change explains, and work down the list by c
 | A fresh `make -j8` | Set-up | `critical libmamba Failed to create dir 'lib'` | micromamba's lock, as below |
 | A whole run before 0.9.0 | `test_a_cache_that_differs_from_control_is_named_and_not_touched`, in 2 cases of 3 | `rig.troubles() is {'v': 'unconfirmed'}` | The test made its idle cache evict, so the new guard rightly waited for a turnover. The third case looked before the agent had said so. It now empties the cache first. |
 | The same run | `test_nothing_is_lost_with_a_worker[1-door]` | `psutil.Process(pid=27422, status='terminated + PID reused')` | `psutil.process_iter` remembers processes from its last call, in an earlier test, and the suite goes round the 32,768 ids. Tests now read the table afresh, as the product does. |
+| A whole run at a load of 139 | `test_a_new_process_has_its_arm_at_once_and_hears_of_a_halt[java]` | `Waited 90 s in vain for answered_in_time()` | [It timed the loading of classes.](#a-jvms-first-connection) |
+| Two whole runs at once, at a load of 250 | `test_a_healthy_fleet_ships_on_rows_that_are_true[SlowCommands]` | `withheld`, for contamination | [The agent shared a session's CPU.](#one-session-for-too-many-processes) |
+| A search at a load of 110 | `test_what_cannot_be_read_has_no_number_and_status_says_why` | `Waited 90 s in vain for with_numbers()` | Probably the same: scrapes came so late that most of each block was `mixed`. |
+| The same search | `test_each_row_says_what_its_caller_saw[java-servlet-async]` | `client.stats()[0] is 20`, of 21 | [A race in Tomcat](#a-race-in-tomcat) |
 
 ## What was found
 
@@ -44,13 +48,13 @@ These are reasoned from the stated levels and a few runs each, and are not count
 |---|---|---|
 | The Valkey example | The miss, whose deviation is 0.5 points, is under 2.5 plus the interval's width. | Under 1 in 10,000 |
 | The candidates' example | The miss is under 2.5 points. The worst of nine was 1.0. | Under 1 in 1,000 |
-| The same | The verdict is `better`. Its two checks for carry-over have levels of 1.5% and 1%. | **About 2.5%** |
+| The same | No check fails, and only a sign of carry-over may keep the verdict from `better`. | About 6 in 10,000 |
 | The Prometheus example | One of two stores says `better`, and each miss is within three half-widths. | About 1 in 1,000 |
 | The relay example | The verdict, with the same searches in every run | 6 in 10,000 for each language |
 | The Kubernetes example | The miss is under one replica plus the interval's width. | Only by a stall of seconds |
 | The healthy fleets, and the served verdicts | A check fails only if its finding is also over 5% of the effect, which is thousands of times their noise. Traffic is at a fixed rate. | Only by a stall |
 
-So the suite misses a budget of 1%, for the candidates' example alone. Its drift has a deviation of about 0.6 points, and would have to be under 0.1 to stop mattering. Drawing each search's keys
+The candidates' example once had to say `better`, which [a chance sign of carry-over](#the-candidates-verdict) can prevent. Its drift has a deviation of about 0.6 points, and would have to be under 0.1 to stop mattering. Drawing each search's keys
 evenly from their distribution took away only about a third, since the rest is the cache's own swing with LRU's clock.
 We also tried for a larger gain, with 60 popular routes and 120 that never come again in each search. In two runs the gain was 10 points, but the swing was as large as before,
 and the estimate missed the truth by 2.1 and 2.3 points, probably since a cache with an agent holds a few keys less. That was not kept.
@@ -101,3 +105,37 @@ The test now reads the row from the same output that names the full disk, and pr
 Both 0.8.0 cases of `test_a_data_folder_opens_whole` began to fail, every time, about two hours after their archive was made. The archive held the boot id of the machine that made it.
 In that same boot the server rightly counted the real time since it had stopped, and not the age that the test sets on its wall clock. So it moved the horizon of the paused experiment, and the history no longer matched.
 The boot id in the archive's one heartbeat is now zeros, with its checksum to match, so it opens as after a reboot on every machine, as the older archives do. `make_stored.py` does the same for later ones. The test itself is unchanged.
+
+## One session for too many processes
+
+Linux shares the CPU by session. A test's agent ran in its pytest worker's session, beside the test's traffic and any command that `until` started again and again. On a full machine they had one share between them.
+We ran the fleet with slow commands twice at once, at a load of about 120 on 20 cores. With the agent in the worker's session, flips came up to 12 s late and the test failed. With a session of its own, the lags of all 16 were within 2 s of each other, and it passed.
+So each agent and each command of a test now has its own session, as have the relay example's processes and the Valkey examples' commands. No limit changed.
+
+## A JVM's first connection
+
+The test started processes until one had connected within a second. A JVM's first `connect` takes 0.54 to 0.69 s of CPU, where Python's takes 0.2 and Go's almost none. So it needed over half a core, and each failed try left a JVM running.
+A new process must still have its arm as `connect` returns, unless that took the whole second. That the call does not sit out its wait is now shown by a second `connect` of the same process.
+
+## A race in Tomcat
+
+If an asynchronous task throws before the container's thread has left the request, Tomcat 10.1 fails in `asyncPostProcess`, recycles the request and tells no listener. The filter then never ends that visit, which stays among the unrecorded requests.
+Holding the container's thread for 300 ms gave the same message and the same count. The test's servlet now throws only once that thread has left, and passed three runs of three with the same hold.
+
+## The candidates' verdict
+
+We had put its chance of failing at 2.5%, from the levels of two checks. But at the planned end, with `settles_within`, they fail only at 2 in 10,000 each, as does a third. A lesser sign widens the bound on a launch by three times its size, and can leave the verdict `undecided`.
+That is the product's stated price, perhaps one run in a hundred here. So the live test demands the right winner, no failed check, a likeliest interval above zero, and `better` unless the bound on a launch reaches zero.
+A recorded run must give `better` with no sign at all, in a test that cannot vary.
+
+## Other searches
+
+| Search | Outcome |
+|---|---|
+| 388 cases whose experiments started 5 to 9 s later than they ask, as on a very quick machine | One failure, of starvation, which is in the first table |
+| 646 quick cases, with the test's own process stopped for 60 to 150 ms after every 50 ms or so | None |
+| The cases that are new in 0.9.0, six times each, but for the longest | None by chance |
+| Hypothesis drew new examples in each run, in 14 files. | None has failed. It now draws the same ones, and `--hypothesis-profile random` looks for others. |
+
+The culprit among a hundred experiments took 51 s at an ordinary load and 50.3 s at a load of 250. So its 45 s are fixed, and the rest would have to triple to fail it. We left the watch as it is:
+the new watch cannot know when the harm began, and a shorter turn would suspend more of the innocent neighbours.
