@@ -21,6 +21,7 @@ Add a line for each failure that no change explains, and work down the list by c
 | Two whole runs at once, at a load of 250 | `test_a_healthy_fleet_ships_on_rows_that_are_true[SlowCommands]` | `withheld`, for contamination | [The agent shared a session's CPU.](#one-session-for-too-many-processes) |
 | A search at a load of 110 | `test_what_cannot_be_read_has_no_number_and_status_says_why` | `Waited 90 s in vain for with_numbers()` | Probably the same: scrapes came so late that most of each block was `mixed`. |
 | The same search | `test_each_row_says_what_its_caller_saw[java-servlet-async]` | `client.stats()[0] is 20`, of 21 | [A race in Tomcat](#a-race-in-tomcat) |
+| A search at a load of 150 | `test_it_runs[shapes]` | `0 measurements were acknowledged, of 0` | Its sender starts two Pythons in turn once the start is fixed, and came after the whole load. The toy had cut the benchmark's lead from 15 s to 5, and now keeps it. |
 
 ## What was found
 

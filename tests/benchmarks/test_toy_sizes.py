@@ -51,7 +51,7 @@ TOYS = {
     "sdk": "--seconds 0.2 lone",
     "segments": "--megabytes-per-s 0.1 --seconds 1",
     "series": "--seconds 10 --only 'scrape 1 x'",
-    "shapes": f"slice {LOAD} --experiments 2 --halts 2 --lead 5 --server-processes 2",
+    "shapes": f"slice {LOAD} --experiments 2 --halts 2 --server-processes 2",
     "short_lived": "--seconds 1",
     "starved": f"{LOAD} --at 1 --lasts 2 --after 1 --hogs 0",
     "stored_bytes": "--kind precision --servers 1 --nodes 2 --seconds 1",
