@@ -194,6 +194,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`mark` showed a scrape URL's token in the history](history-shows-scrape-token.md)
 - [`--hits` included another server's past, and named no gap](hits-across-gaps.md)
 - [`--hits` dropped lookups at a tenth of its limit](hits-dropped-far-below-their-limit.md)
+- [While a home was down, nothing expired anywhere](home-that-is-down-stops-expiry.md)
 - [The chart's hook hung after the servers' token was rotated](hook-hangs-after-token-rotation.md)
 - [The chart's hook overlooked a free etcd seat](hook-overlooks-a-free-seat.md)
 - [Errors that hovered at a limit were halted at the start](hover-at-the-start-halted.md)

@@ -22,7 +22,7 @@ from switchback.metadata.store import Outcome
 from switchback.schedule import changes
 from switchback.schedule.versions import ExperimentRecord
 from switchback.segments.layout import region_of
-from switchback.segments.pack import is_name
+from switchback.segments.pack import home_of, is_name
 from switchback.server.catalog import copies
 from switchback.server.catalog.catalog import CREDENTIALS
 from switchback.server.catalog.credentials import Credential
@@ -273,11 +273,14 @@ def still_open(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@still_open("Retention reads every log before anything expires.")
 @simulated
 async def test_other_regions_packs_expire_while_a_home_is_down():
-    def expired_before():
-        return policy_in(Outcome(True, 0, world.install.metadata.read(RETENTION))).expiry.before_period
+    def expiry():
+        return policy_in(Outcome(True, 0, world.install.metadata.read(RETENTION))).expiry
+
+    def kept_at_home():
+        names = {name for machine in home for name in machine.disk.durable if is_name(name)}
+        return {name for name in names if home_of(name) and not expiry().covers(name)}
 
     world = World(1, len(ZONES), list(ZONES.values()))
     await world.started()
@@ -288,13 +291,21 @@ async def test_other_regions_packs_expire_while_a_home_is_down():
     await world.users.write("create", world.experiment("alpha", ["a", "b"], block_us=SECOND_US, blocks=200))
     world.node("a"), world.node("b")
     await asyncio.sleep(15)
-    for machine in world.install.machines.values():
-        if region_of(machine.zone) == "eu":
-            machine.server.process.kill()
+    home = [machine for machine in world.install.machines.values() if region_of(machine.zone) == "eu"]
+    for machine in home:
+        machine.server.process.kill()
     await asyncio.sleep(20)
-    before = expired_before()
+    before, kept = expiry().before_period, kept_at_home()
     await asyncio.sleep(30)
-    assert expired_before() > before
+    assert expiry().before_period > before and kept and kept_at_home() == kept
+
+    for machine in home:
+        machine.start()
+        equip(machine)
+    await asyncio.sleep(45)
+    assert {("a", 80), ("b", 80)} <= (await read_seals(world)).keys()
+    assert not expiry().held and not kept & kept_at_home()
+    assert (await give_up(world)).packs == []
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,7 @@ monotonic clock. Fleet time can leap with a wrong wall clock, and so never makes
 """
 
 from bisect import bisect_right
+from collections.abc import Collection
 from operator import attrgetter
 
 import msgspec
@@ -65,7 +66,10 @@ class Policy(msgspec.Struct, frozen=True, array_like=True):
     shared: dict[int, int] = {}
     """As in `Expiry`."""
     given_up: dict[str, Spans] = {}
-    """As in `Expiry`."""
+    held: dict[str, Expiry] = {}
+    """Both as in `Expiry`."""
+    at_home: dict[str, str] = {}
+    """The shards that needed only one home's packs when their logs were last read, each with that home."""
 
     @property
     def period(self) -> int:
@@ -74,7 +78,15 @@ class Policy(msgspec.Struct, frozen=True, array_like=True):
     @property
     def expiry(self) -> Expiry:
         before_period = max(self.before_period, self.periods[0].number)  # As earlier releases meant it.
-        return Expiry(before_period, frozenset(self.pinned), self.own, self.shared, self.given_up)
+        return Expiry(before_period, frozenset(self.pinned), self.own, self.shared, self.given_up, self.held)
+
+    def holding(self, homes: Collection[str]) -> "Policy":
+        """Nothing more expires in those, and every other catches up."""
+        held = {}
+        for home in homes:
+            pinned = frozenset(pack for pack in self.pinned if packs.home_of(pack) == home)
+            held[home] = self.held.get(home, replace(self.expiry, pinned=pinned, given_up={}, held={}))
+        return replace(self, held=held)
 
     def period_at(self, time_us: int) -> int:
         return max((p.number for p in self.periods if p.began_us <= time_us), default=self.periods[0].number)

@@ -9,6 +9,8 @@ stored. All is in one key.
 2. The heads are then read, and the period notes what they need of older packs: for a takeover, and to read
    an unsealed block again. Whatever a takeover needs later is among that, or is written later.
 3. Nothing expires that a young period needs, and the last period is always young.
+4. If a log cannot be read, nothing expires. But if it needed only its home's packs when it was last read,
+   that holds only for those.
 
 None of that rests on a clock. Time only says when a period stops being young.
 
@@ -73,7 +75,10 @@ class Retention:
         now: Callable[[], Interval | None],
         monotonic_us: Callable[[], int],
         records: Callable[[], Iterable[ExperimentRecord]] = tuple,
+        earlier_releases: Callable[[], Awaitable[Sequence[str]]] | None = None,
     ) -> None:
+        """`earlier_releases` names the servers that would ignore a home's hold."""
+        self._earlier_releases = earlier_releases
         self._meta = meta
         self._store = store
         self._now = now
@@ -112,7 +117,7 @@ class Retention:
                         read = await self._meta.transact(read=[RETENTION])
                 await expire(policy_in(read).expiry)
                 await self.step(read)
-                self.problem = _crowding(self.last_read)
+                self.problem = _crowding(self.last_read) or _holding(self.last_read)
             except (UnavailableError, FormatError) as error:
                 if self.problem != str(error):
                     log.warning("retention waits: %s", error)
@@ -183,18 +188,43 @@ class Retention:
         periods, expiry, needed = policy.periods, policy.expiry, set[str]()
         # With no duration, the last period's packs are not worth listing one by one.
         needs_from = policy.period if policy.keep_us or policy.own else periods[-2].number
+        at_home, down = dict[str, str](), set[str]()
         for key, entry in heads.entries.items():
             if (head := decode_head(entry.value)).frozen:
                 periods = tuple(replace(period, needs_from=period.number) for period in periods)
                 continue
-            plans, names = await needs(self._store, cluster_of(key.removeprefix(HEADS)), head, expiry)
+            home = policy.at_home.get(shard := key.removeprefix(HEADS))
+            home = home if head.homes() == {home} else None
+            try:
+                if home in down:
+                    raise UnavailableError(f"{home} is down")
+                plans, names = await needs(self._store, cluster_of(shard), head, expiry)
+            except UnavailableError:
+                if not home or (
+                    home not in down and self._earlier_releases and await self._earlier_releases()
+                ):
+                    raise
+                at_home[shard] = home
+                down.add(home)
+                continue
+            homes = {packs.home_of(name) for name in names if packs.kind_of(name) == "raw"}
+            if len(homes) == 1 and all(homes):
+                at_home[shard] = min(homes)
             needed |= {name for name in names if packs.kind_of(name) == "raw" and not expiry.covers(name)}
             running = (plan for plan in plans if not is_overdue(plan, periods[-1].began_us))
             needs_from = min([needs_from, *(policy.period_at(plan.start_us) for plan in running)])
-        older = sorted(pack for pack in needed if packs.period_of(pack) < needs_from)
+        older = sorted(  # What a home's hold has kept may lie before all that its lane keeps.
+            pack
+            for pack in needed
+            if packs.period_of(pack) < max(needs_from, expiry.kept_from(packs.lane_of(pack)))
+        )
         pinned = policy.pinned | dict.fromkeys(older, policy.period)
         periods = (*periods[:-1], replace(periods[-1], needs_from=needs_from))
-        return replace(policy, periods=periods, pinned=pinned)
+        return replace(policy.holding(down), periods=periods, pinned=pinned, at_home=at_home)
+
+
+def _holding(policy: Policy) -> str:
+    return "; ".join(f"the logs in {home} cannot be read, so its packs are kept" for home in policy.held)
 
 
 def _crowding(policy: Policy) -> str:

@@ -24,6 +24,8 @@ class Expiry(msgspec.Struct, frozen=True):
     """The same for its packs that the install's retention keeps too. Both must allow that at one moment."""
     given_up: dict[str, Spans] = {}
     """By pack, the lost segments that an operator has given up. Readers take them as expired."""
+    held: dict[str, "Expiry"] = {}
+    """By home whose logs cannot be read, what had expired before that. It stands for that home's packs."""
 
     def __bool__(self) -> bool:
         return bool(self.before_period or self.given_up) or any(self.own.values())
@@ -36,6 +38,8 @@ class Expiry(msgspec.Struct, frozen=True):
         return self.shared.get(lane.keep_s, min(own, self.before_period)) if lane.or_install else own
 
     def covers(self, pack: str) -> bool:
+        if self.held and (earlier := self.held.get(packs.home_of(pack))) is not None:
+            return earlier.covers(pack)
         if not pack.startswith("raw-") or pack in self.pinned:
             return False
         return packs.period_of(pack) < self.kept_from(packs.lane_of(pack))

@@ -8,10 +8,11 @@ from collections.abc import Awaitable
 from typing import TYPE_CHECKING
 
 from switchback.http_client.pooled import HttpClient
+from switchback.ledger.seal import LATEST_FORMAT
 from switchback.log.loss_check import LossCheck
 from switchback.log.retention import Retention
 from switchback.metadata.etcd import EtcdMeta
-from switchback.metadata.store import MetaStore
+from switchback.metadata.store import REMOVED, MetaStore
 from switchback.segments.expiry import Expiry
 from switchback.segments.replicated.disks import DiskSegments
 from switchback.segments.replicated.folder import FolderDisk
@@ -43,6 +44,7 @@ from switchback.server.http import (
 )
 from switchback.server.http.copying import once_copied
 from switchback.server.http.reader_link import ReaderLink
+from switchback.server.placement.heartbeat import SERVERS, decode_heartbeat
 from switchback.server.placement.workers import StartWorker, slots_for
 from switchback.server.process import Process, identity, open_bucket
 from switchback.server.results.briefs import Briefs
@@ -103,7 +105,12 @@ async def serve(settings: ServerSettings, start_worker: StartWorker) -> None:
         cleanup.push_async_callback(owners.close)
         announcer = Announcer(core, meta, reader)
         keeper = Retention(
-            meta, segments, core.time.now, SteadyClock().monotonic_us, lambda: core.catalog.records.values()
+            meta,
+            segments,
+            core.time.now,
+            SteadyClock().monotonic_us,
+            lambda: core.catalog.records.values(),
+            functools.partial(_earlier_releases, meta),
         )
         forecaster = Forecaster(core.catalog, owners, keeper)
         briefs = Briefs(reader, announcer.announced)
@@ -186,6 +193,21 @@ async def _settle_once_open(bucket: "S3Segments", opening: Awaitable[None]) -> N
     """Until then, only the rebuild knows which folder the recent objects belong in."""
     await opening
     await bucket.keep_settling()
+
+
+async def _earlier_releases(meta: MetaStore) -> list[str]:
+    """Even those that are down, since they may return so."""
+    entries = (await meta.transact(read=[SERVERS, REMOVED])).entries
+    beats = (
+        decode_heartbeat(each.value)
+        for key, each in entries.items()
+        if key.startswith(SERVERS) and key.count("/") == 1
+    )
+    return [
+        each.name
+        for each in beats
+        if each.reads_format < LATEST_FORMAT and REMOVED + each.name not in entries
+    ]
 
 
 async def _etcd_problems(meta: MetaStore, settings: ServerSettings) -> dict[str, str]:
