@@ -328,6 +328,21 @@ async def test_a_token_stays_revoked_after_a_rollback_that_a_node_shows(others):
     assert not works(world, CREDENTIALS + leaked.id)
 
 
+@still_open("Only `give-up` leaves an entry that stands for the nodes which it forgot.")
+@simulated
+async def test_after_a_rollback_no_seal_omits_a_node_that_only_the_lost_history_knew():
+    world = await running(lease_us=60 * SECOND_US, run_s=5)
+    old, newcomer = snapshot(world), world.node("b")
+    await asyncio.sleep(3)
+    world.network.cut((newcomer.place,), ("s",))
+    await servers_die(world)
+    put_back(world, old)
+    await restart(world)
+    await asyncio.sleep(20)
+    halted_us, seals = world.records()[0].halted_us, await read_seals(world)
+    assert all(s.missing for s in seals.values() if s.cluster == "b" and s.plan.start_us > halted_us)
+
+
 def test_a_sketch_tells_a_few_lost_endings_from_earlier_ones():
     old = [Credential(sha256=token_hash(str(n)), role="admin", revoked=n < 5) for n in range(30)]
     ended = [replace(old[7], revoked=True), replace(old[9], revoked=True), replace(old[20], expires_us=1)]

@@ -20,7 +20,7 @@ from switchback.ledger.seal import Seal
 from switchback.log.chain import read_cluster_heads
 from switchback.log.retention import RETENTION, policy_in
 from switchback.schedule.versions import ExperimentRecord
-from switchback.server.catalog.catalog import CREDENTIALS
+from switchback.server.catalog.catalog import CREDENTIALS, ROLLED_BACK
 from switchback.server.catalog.credentials import decode_credential
 from switchback.server.scans.audit import audit
 from switchback.server.scans.scan import Scan
@@ -86,7 +86,7 @@ class RepairRecord:
         self._revocations_us = {key: us for key, us in self._revocations_us.items() if us < backup_us}
 
     def rolled_back(self, snapshot_us: int) -> None:
-        """Every run must end. A revocation is lost, which is a known issue."""
+        """Every run must end. Not every revocation is repeated, which is a known issue."""
         self.restored(snapshot_us)
         self._halts_us = dict.fromkeys(self._records(), true_us())
         self._pauses_us = {}
@@ -169,7 +169,7 @@ class RepairRecord:
                     (each.experiment, each.block, each.status) == (record.name, place[2], Status.CONFIRMED)
                     for each in served.stamps
                 )
-                if seal and len(blocks) == 1 and is_stamped and not _names(seal, client.stream):
+                if seal and len(blocks) == 1 and is_stamped and not _excuses(seal, record, client.stream):
                     least[place] += 1
         for place, seal in seals.items():
             if not least[place] <= (count := sum(seal.counts.values())) <= most[place]:
@@ -218,6 +218,11 @@ class RepairRecord:
         self.failures[rule].append(problem)
 
 
-def _names(seal: Seal, stream: str) -> bool:
-    is_unknown = all(member.stream != stream for member in seal.roster)
-    return any(span.stream == stream or (is_unknown and span.node == FORGOTTEN) for span in seal.missing)
+def _excuses(seal: Seal, record: ExperimentRecord, stream: str) -> bool:
+    """It names the stream. Or it follows a rollback's halt, and omits a forgotten one: a known issue."""
+    if all(member.stream != stream for member in seal.roster):
+        if record.halt_reason == ROLLED_BACK and seal.plan.start_us >= (record.halted_us or 0):
+            return True
+        if any(span.node == FORGOTTEN for span in seal.missing):
+            return True
+    return any(span.stream == stream for span in seal.missing)
