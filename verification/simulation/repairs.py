@@ -22,7 +22,7 @@ from switchback.metadata.store import Entry, Outcome
 from switchback.segments.pack import is_name
 from switchback.server.catalog.credentials import Credential
 from switchback.server.catalog.new_history import Evidence
-from switchback.server.catalog.restore_state import RESTORE, ranked, restoration_in, rollback_in
+from switchback.server.catalog.restore_state import RESTORE, ROLLBACK, ranked, restoration_in, rollback_in
 from verification.simulation.clocks import true_us
 from verification.simulation.network import LONGEST_DELAY_S
 from verification.simulation.nodes import EXPERIMENTS, Node
@@ -161,6 +161,7 @@ class Repairs:
         await self.record.check()
 
     async def _rebuild(self, may_lose: bool = False) -> None:
+        died_us = true_us()
         await self._servers_die()
         if may_lose:
             self._damage()
@@ -179,6 +180,8 @@ class Repairs:
             self.record.accept_loss()
             self._snapshots.clear()
         await self._give_up()
+        if may_lose and rollback_in(Outcome(True, 0, self._install.metadata.read(ROLLBACK))).at_us > died_us:
+            self.record.accept_loss()  # A damaged last step looks like a torn one. Only its nodes can tell.
         await self.record.check()
 
     async def _rebuild_with_damage(self) -> None:
@@ -196,7 +199,7 @@ class Repairs:
             revision=ranked(stored.revision, restoration_in(stored), rollback_in(stored)),
             at_us=backup.at_us,
             entries={
-                key: each.value for key, each in stored.entries.items() if key not in (RESTORE, "rollback")
+                key: each.value for key, each in stored.entries.items() if key not in (RESTORE, ROLLBACK)
             },
         )
 
