@@ -97,3 +97,7 @@ All 23,499,284,994 measurements were found in all ten experiments. A sender stal
 | 260 | 35 | 10.0 | 0.167 | 1.8 | 2.2 | 1.2 | 0.2 | 0.5 | 0 | 13 |
 | 270 | 33 | 0.0 | 0.151 | 1.5 | 2.0 | 0.6 | 0.3 | 0.5 | 0 | 25 |
 | 280 | 19 | 0.0 | 0.148 | 0.7 | 1.1 | 0.5 | 0.2 | 0.3 | 0 | 17 |
+
+## What the changes to doors and owners gain
+
+A fourth run repeats the first, with all three sets of changes, to see what remains.
