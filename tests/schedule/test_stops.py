@@ -307,3 +307,16 @@ async def test_a_target_that_is_left_on_treatment_is_named_once(world, setting, 
         halt_statuses=[HaltStatus("a", [UnconfirmedTarget("valkey", [setting], False, "")], [], 0, [])],
     )
     assert list(left_behind(catalog, [report])) == named
+
+
+async def test_a_server_does_other_work_between_the_costs_of_a_pause_of_all(ask, monkeypatch):
+    done = []
+
+    def cost_of(*_):
+        done.append("cost")
+        asyncio.get_running_loop().call_soon(done.append, "other work")
+        return ""
+
+    monkeypatch.setattr("switchback.server.http.pauses.cost_of", cost_of)
+    await ask("/v1/pause", {})
+    assert done == ["cost", "other work"] * 2

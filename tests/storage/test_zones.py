@@ -1,7 +1,9 @@
 """Copies and acknowledgements by zone: the rule alone, and the production store on simulated disks."""
 
 import asyncio
+from functools import partial
 from itertools import combinations
+from random import Random
 
 import pytest
 
@@ -193,3 +195,12 @@ async def test_a_pack_with_one_copy_left_does_not_yield(monkeypatch):
     assert await seconds_to_copy("dghi", 2, is_behind=True) < 2 * await seconds_to_copy(
         "dghi", 2, is_behind=False
     )
+
+
+def test_with_a_zone_down_the_six_that_are_left_share_the_copies():
+    layout, left = Layout(dict(zip(NINE, ZONES, strict=True))), "abcdef"
+    held = []
+    for name, pack in zip(left * 30, PACKS, strict=False):
+        rank = partial(writer.Writer(name, dict, lambda: layout, Random(0))._rank, layout)
+        held += layout.holders(pack, left, rank)
+    assert max(map(held.count, left)) < 1.2 * len(held) / len(left)

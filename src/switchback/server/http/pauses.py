@@ -131,12 +131,11 @@ def routes(
             raise InputError(
                 f"{listed(full)} has {MAX_IN_FORCE} pauses in force, the limit. Halt it instead."
             )
-        costs = {
-            record.name: cost_of(record, own, own.ends_us or now_us + 1)
-            for record in records
-            for own in record.paused(now_us)
-            if own.id == pause.id
-        }
+        costs = {}
+        for record in records:
+            if own := next((one for one in record.paused(now_us) if one.id == pause.id), None):
+                costs[record.name] = cost_of(record, own, own.ends_us or now_us + 1)
+                await asyncio.sleep(0)  # A hundred at once would hold up this server's heartbeat.
         summaries = [summary_within(each, now_us, by.scope) for each in records]
         beyond = sorted(each for each, its in paused.items() if its.is_beyond_token)
         return Paused(pause.id, summaries, costs, beyond)
