@@ -15,6 +15,7 @@ from switchback.analysis.estimates.ratios import ratio_series
 from switchback.analysis.inputs.infer_design import infer_design
 from switchback.analysis.inputs.neighbours import neighbours_in
 from switchback.analysis.inputs.panel import Panel
+from switchback.analysis.inputs.panel_parts import PartBuilder
 from switchback.analysis.inputs.table import NO_ARM, Begun, Schedule, Series, Table
 from switchback.analysis.plans import planning
 from switchback.analysis.report import Breakdown, Results
@@ -107,6 +108,19 @@ def from_record(
     seals: Iterable[Seal], record: ExperimentRecord, others: Sequence[ExperimentRecord]
 ) -> Results:
     return results(Panel.of(seals), record, others)
+
+
+def as_seals_come(
+    parts: Iterable[Iterable[Seal]], record: ExperimentRecord, others: Sequence[ExperimentRecord]
+) -> Iterator[Results]:
+    """A look after each part."""
+    panel = Panel()
+    for seals in parts:
+        builder = PartBuilder()
+        for seal in seals:
+            builder.add(seal, seal.digest())
+        panel.merge(builder.build())
+        yield results(panel, record, others)
 
 
 def setting_aside(panel: Panel, experiment: Experiment, stretches: Iterable[range]) -> Results:

@@ -10,8 +10,9 @@ So the truth uses no weight, window or estimate of the analysis.
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -80,6 +81,15 @@ class Run:
         """With `end_block`, it is an early look."""
         sealed = (seal for seal in self.seals() if seal.plan.block < end_block)
         return estimator.from_record(sealed, self.record, neighbours)
+
+    def looks(
+        self, end_blocks: Iterable[int], neighbours: Sequence[ExperimentRecord] = ()
+    ) -> Iterator[estimator.Results]:
+        """Each end is of a pair, and later than the last."""
+        seals = list(self.seals())
+        spans = pairwise((0, *end_blocks))
+        parts = ([seal for seal in seals if first <= seal.plan.block < end] for first, end in spans)
+        return estimator.as_seals_come(parts, self.record, neighbours)
 
     def truth(
         self, metric: str, quantile: float | None = None, arm: str = "treatment"

@@ -19,6 +19,8 @@ MINUTES_ERROR = 0.005
 DECLARED_ERROR = 0.005
 BEYOND_CHANCE = 2e-4
 """A bias that is clear even at this level was not picked by chance."""
+FADING_ERROR = 0.025
+"""One-sided. While holds are to come, a false sign that a loss fades only puts its verdict off."""
 OBJECTION_ERROR = 0.05
 SIGN_REACH = 3
 """A sign of carry-over is measured with one lag, so slower carry-over may be this many times as large."""
@@ -42,8 +44,14 @@ class Biases:
         self.tolerance = max(measure.tolerance, measure.effect.se)
         """A smaller bias does not matter, or is less than the error of the effect that it would correct."""
 
-        self._quick = [carry_over.check_slices(measure), carry_over.check_previous_arm(measure)]
+        self._quick = [
+            carry_over.check_slices(measure, self.launch.washouts),
+            carry_over.check_previous_arm(measure),
+        ]
         quick = [self._unless_by_chance(*each) for each in self._quick]
+        error = FADING_ERROR if self.table.holds_to_come else BEYOND_CHANCE / 2
+        self.fades = carry_over.is_fading(measure, self._quick[0].sign, error)
+        """A loss in the short blocks may be a flip's own cost, which a launch pays once."""
         self.drifts = any(check.status == "failed" for check in quick)
         (shared, self.shared), (minutes, self.minutes) = self._shared(), self._minutes()
         if self.settled:

@@ -11,14 +11,18 @@ import numpy as np
 
 from switchback.analysis.estimates.contrast import mean_of_others
 from switchback.analysis.estimates.intervals import Estimate
-from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.estimates.measure import TOLERANCE, Measure
+from switchback.analysis.estimates.washouts import Washouts
 from switchback.analysis.inputs.table import NO_ARM
 from switchback.analysis.report import Check
 from switchback.analysis.verdicts.headline import amount, signed
 
 SLICES_ERROR = 0.015
 PREVIOUS_ARM_ERROR = 0.01
+CLOCK_ERROR = 0.01
 SHOWN_ERROR = 0.05
+STILL_MOVING = 0.2
+"""Of a kept window's drift. An effect that makes less of it in the second half has nearly settled."""
 
 _LENGTHEN = (
     "Lengthen the washout until the effect by slice is flat. If it is still moving at the end of the block, "
@@ -32,11 +36,15 @@ class Tested(NamedTuple):
     """How far the effect moves as it settles."""
 
 
-def check_slices(measure: Measure) -> Tested:
+def check_slices(measure: Measure, washouts: Washouts) -> Tested:
     if not (edges := measure.edges):
         finding = "With one slice after the washout, carry-over inside a block went untested."
         return Tested(Check("carry_over", "untested", finding))
     drift = measure.contrast.compare(edges.late - edges.early)
+    # An effect that keeps to the clock moves back before the next kept window, and carry-over does not.
+    back = washouts.across_the_edge(measure.values + edges.late, measure.values + edges.early)
+    if back and back.value * drift.value < 0 and abs(back.value) > back.half_width(CLOCK_ERROR):
+        drift = drift.plus(back)
     drift = drift.at_least(measure.contrast.rounding(measure.values))
     finding = (
         "Carry-over seems to outlast the washout: the effect moved after it, by "
@@ -48,6 +56,18 @@ def check_slices(measure: Measure) -> Tested:
     if largest(drift) < measure.tolerance:
         finding = "The effect has settled by the end of the washout."
     return Tested(Check("carry_over", "passed", finding), drift)
+
+
+def is_fading(measure: Measure, drift: Estimate | None, error: float) -> bool:
+    """Whether the effect is clearly moving in treatment's favour, and has not stopped when a block ends."""
+    better = 1 if measure.series.metric.better == "higher" else -1
+    if not (drift and (edges := measure.edges)):
+        return False
+    if better * drift.value <= max(drift.half_width(2 * error), TOLERANCE * abs(measure.effect.value)):
+        return False
+    last_move = 2 * edges.late + edges.early  # From the middle third, since the three add up to nothing.
+    excess = measure.contrast.compare(last_move - STILL_MOVING * (edges.late - edges.early))
+    return better * excess.value > -excess.half_width(SHOWN_ERROR)
 
 
 def check_previous_arm(measure: Measure) -> Tested:

@@ -6,7 +6,7 @@ from switchback.analysis.checks.rare_harm import check_rare_harm
 from switchback.analysis.estimates.answer import Answer
 from switchback.analysis.report import Check, MetricResult
 from switchback.analysis.verdicts.headline import signed
-from switchback.analysis.verdicts.rule import decide, is_large_regression, verdict_of
+from switchback.analysis.verdicts.rule import decide, harm, is_large_regression, verdict_of
 from switchback.schedule.durations import format_duration
 
 _SETTLES = "If you know how soon the change settles, say so with `settles_within` (or --settles-within)."
@@ -19,6 +19,15 @@ def explain(answer: Answer, row: MetricResult) -> Check | None:
     if is_large_regression(row):
         finding = "So large a loss in the short run is `worse`, whatever a launch would settle to."
         return Check("launch", "passed", finding, bears=True)
+    if (
+        answer.biases.fades
+        and not answer.settled
+        and harm(answer.look.interval(answer.short_run), row)[0] > 0
+    ):
+        finding = f"{known} That loss is still shrinking when a block ends, so a launch may not have it."
+        step = "Start a new experiment with longer blocks, or with no `settles_within`."
+        step = "Let the experiment run into its long holds." if table.holds_to_come else step
+        return Check("launch", "suspect", finding, step)
     if {decide(row.short_blocks, row), decide(row.likeliest, row), verdict_of(row)} == {"undecided"}:
         return None
     if launch.low is None or launch.high is None:

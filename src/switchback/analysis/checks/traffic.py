@@ -30,8 +30,8 @@ def traffic_change(measure: Measure) -> Estimate:
     # What a cell's change is a share of must not depend on the cell's toss.
     if not measure.table.schedule.paired:
         usual = ratio(requests.sum(axis=1), contrast.seen.sum(axis=1) * 1.0)[:, None]
-        return contrast.estimate(ratio(contrast.differences(requests), usual))
-    changes = ratio(contrast.differences(requests), contrast.levels(requests))
+        return contrast.estimate(ratio(contrast.plain_differences(requests), usual))
+    changes = ratio(contrast.plain_differences(requests), contrast.plain_levels(requests))
     without_cycle = changes - contrast.signs * _fall_around_pairs(requests)
     return min(map(contrast.estimate, (changes, without_cycle)), key=lambda each: each.se)
 

@@ -27,7 +27,10 @@ NOISE_ERROR = 0.001
 
 @dataclass(frozen=True)
 class Answer:
-    """For one statistic. A `scale` turns the mean's units into its own."""
+    """For one statistic. A `scale` turns the mean's units into its own.
+
+    Washouts have no histograms. So they add doubt to an answer `of_quantile`, and never move it.
+    """
 
     biases: Biases
     short: Estimate
@@ -35,6 +38,24 @@ class Answer:
     look: Look
     scale: float = 1.0
     beside: Beside = field(default_factory=Beside)
+    of_quantile: bool = False
+
+    @cached_property
+    def short_run(self) -> Estimate:
+        """The short blocks' effect, with what their washouts clearly add."""
+        return self._plus(self.short, [self._clear_minutes])
+
+    @property
+    def _clear_minutes(self) -> Estimate:
+        return NOTHING if self.of_quantile else self.biases.minutes
+
+    @cached_property
+    def _minutes(self) -> Estimate:
+        launch = self.biases.launch
+        if not self.of_quantile:
+            return launch.minutes or NOTHING
+        found = launch.unexplained_minutes
+        return found if found is NOTHING else Estimate(0.0, max(found.se, abs(found.value) / 2), found.df)
 
     @property
     def neighbours(self) -> tuple[str, ...]:
@@ -64,7 +85,7 @@ class Answer:
         beside = self.settled and self.settled.with_jumps
         doubts = (self._least_known, beside) if beside else ()
         if any(abs(each.value - short.value) < strict.reach(each.plus(short)) for each in doubts):
-            return self.look.interval(self._plus(short, [self.biases.minutes]))
+            return self.look.interval(self.short_run)
         return Interval()
 
     @cached_property
@@ -89,7 +110,7 @@ class Answer:
 
     def _likeliest(self) -> Interval:
         biases, (effect, look) = self.biases, self._likeliest_effect
-        interval = look.interval(self._plus(effect, [biases.minutes]))
+        interval = look.interval(self._plus(effect, [self._clear_minutes]))
         if self.beside_all:
             found, its_look = self.beside_all
             interval = hull(interval, its_look.interval(found))
@@ -99,7 +120,7 @@ class Answer:
         interval = hull(interval, strict.interval(self._least_known))
         # One round cannot tell a hold's effect from an incident that lasted as long.
         one_round = len(biases.table.schedule.ended_rounds) < 2 and biases.table.running
-        return hull(interval, self.look.interval(self.short)) if one_round else interval
+        return hull(interval, self.look.interval(self.short_run)) if one_round else interval
 
     @cached_property
     def beside_all(self) -> tuple[Estimate, Look] | None:
@@ -114,7 +135,7 @@ class Answer:
         says_nothing = found and max(abs(found.value), abs(found.value - effect.value)) < look.reach(found)
         if not found or (says_nothing and self._short_blocks_agree(effect)):
             found, look = self.short, self.look
-        return self._plus(found, [self.biases.minutes]), look
+        return self._plus(found, [self._clear_minutes]), look
 
     def _short_blocks_agree(self, effect: Estimate) -> bool:
         """By themselves they show an effect of this sign, so it does not rest on a few flips."""
@@ -175,7 +196,6 @@ class Answer:
     def allowed(self) -> list[Estimate]:
         """Every answer that the data allows."""
         biases, launch = self.biases, self.biases.launch
-        minutes = launch.minutes or NOTHING
         if settled := self.settled:
             both = settled.spikes.effect, settled.spikes.with_unseen
             return [self.with_minutes(each.plus(spikes)) for spikes in both for each in settled.allowed]
@@ -185,11 +205,11 @@ class Answer:
         shared = launch.shared if biases.table.schedule.together.sum() >= MIN_PAIRS else biases.shared
         if shared is None:
             return []
-        effect = self._plus(self.short, [shared, minutes])
+        effect = self._plus(self.short, [shared, self._minutes])
         return [effect, *(effect.less(-self.scale * move) for move in biases.possible_moves)]
 
     def with_minutes(self, effect: Estimate) -> Estimate:
-        return self._plus(effect, [self.biases.launch.minutes or NOTHING])
+        return self._plus(effect, [self._minutes, self.biases.launch.doubt_of_those_to_come])
 
     def _plus(self, effect: Estimate, biases: Iterable[Estimate]) -> Estimate:
         total = reduce(Estimate.plus, (b.times(self.scale) for b in biases if b is not NOTHING), effect)

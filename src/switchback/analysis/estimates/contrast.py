@@ -5,13 +5,15 @@ difference d, whose expectation over its toss is the effect, and a weight w, its
 weighted mean of d. Its error comes from how the units' totals scatter, which rests on the tosses alone and
 so allows any correlation in the noise, over time or between clusters.
 
-A cluster's weights are scaled up for the time that it was held or lost, so that it keeps its share of the
-fleet's traffic.
+Each block counts for its own requests. Where a pair's blocks have unequal traffic, the busier one's excess
+is compared with the level of the pairs on either side, which no toss of its own can move.
+
+A cluster's weights are scaled up for the time that it was held or lost, or had yet to join, so that it keeps
+its share of the fleet's traffic. `weights_for` is the one function that gives them.
 
 Noise that could have been predicted is then taken out: from the blocks on either side, and from the other
 matches at the same time. A prediction enters multiplied by the cell's toss, on which it does not depend. So
-a poor prediction costs precision but adds no bias, and the error is still measured, not modelled. If the
-change is declared to settle in the washout, the slopes inside a pair's own blocks predict its noise too.
+a poor prediction costs precision but adds no bias, and the error is still measured, not modelled.
 """
 
 import math
@@ -22,7 +24,16 @@ from typing import NamedTuple
 import numpy as np
 
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, norm
-from switchback.analysis.inputs.table import NO_ARM, Flags, Floats, Integers, Schedule, ratio
+from switchback.analysis.inputs.table import (
+    ASSUMED_BLOCK_US,
+    NO_ARM,
+    Flags,
+    Floats,
+    Integers,
+    Schedule,
+    ratio,
+)
+from switchback.schedule.durations import UNITS_US
 
 MIN_ADJUSTED_UNITS = 30
 """With fewer, fitting the predictions costs more than it saves."""
@@ -34,6 +45,8 @@ UNEVENNESS = 1.5
 """Weights may be this uneven over time, as under a daily cycle, at no cost in degrees of freedom."""
 LEVERAGE = 0.25
 """A unit with more of the weight pulls the mean so close to itself that its scatter hides its noise."""
+SLIGHT_SHARE = 0.01
+PARTS_OF_A_DAY = 12
 RESOLUTION = 1e-12
 """Differences below this share of the values are rounding."""
 
@@ -44,14 +57,19 @@ class Edges(NamedTuple):
     early: Floats
     late: Floats
     settled: bool
-    """The effect is taken to be the same throughout a kept window, so that a slope inside one is noise."""
+    """The effect is taken to settle in the washout, so that other clusters' slopes are noise."""
 
 
 class Contrast:
     """Compares any values by cluster and block, over the blocks that have requests."""
 
     def __init__(
-        self, schedule: Schedule, counts: Floats, idle: Flags | None = None, sizes: Floats | None = None
+        self,
+        schedule: Schedule,
+        counts: Floats,
+        idle: Flags | None = None,
+        sizes: Floats | None = None,
+        block_us: int = ASSUMED_BLOCK_US,
     ) -> None:
         """An empty block is taken to be lost, unless it is `idle`.
 
@@ -60,24 +78,21 @@ class Contrast:
         self.schedule = schedule
         self.seen: Flags = (counts > 0) & (schedule.arms != NO_ARM)
         self.treated: Floats = (schedule.arms == 1).astype(np.float64)
-        counts = counts * self.seen
+        self._counts = counts = counts * self.seen
+        self._block_us = block_us
         if schedule.paired:
             whole = self.seen[:, 0::2] & self.seen[:, 1::2]
             self._flipping: Flags = (schedule.short & whole).repeat(2, axis=1)
             self.used: Flags = schedule.compared & whole
-            weights = (counts[:, 0::2] + counts[:, 1::2]) * self.used
             self.signs: Floats = (2 * self.treated[:, 0::2] - 1) * self.used
         else:
-            share = _row_mean(self.treated, counts)
+            share = row_mean(self.treated, counts)
             self.used = self.seen & (share > 0) & (share < 1) & (self.seen.sum(axis=1, keepdims=True) > 2)
             self._flipping = self.used
-            weights = counts * self.used
             self.signs = ratio(self.treated - share, share * (1 - share)) * self.used
-        busy = (schedule.arms != NO_ARM) & (True if idle is None else ~idle)
-        traffic = _row_mean(counts, self.seen * 1.0) * busy.sum(axis=1, keepdims=True)
-        scale = ratio(traffic, weights.sum(axis=1, keepdims=True))
-        scale = np.minimum(scale, MAX_SCALE * self.used.shape[1] / max(self.used.any(axis=0).sum(), 1))
-        self.weights: Floats = ratio(weights * scale, np.asarray((weights * scale).sum()))
+        self._listed: Flags = schedule.arms != NO_ARM
+        self._busy = self._listed & (True if idle is None else ~idle)
+        self.weights = self.weights_for(counts)
         """By cell. They add up to 1."""
         self.shares: Floats = self.weights.sum(axis=1)
         self.units = int(self.used.any(axis=0).sum())
@@ -89,17 +104,55 @@ class Contrast:
             self._loads = loads[..., 0::2] + loads[..., 1::2] if schedule.paired else loads
             self.pairs = min(self.pairs, int(self._loads.any(axis=1).sum(axis=1).min()))
 
+    def traffic(self, counts: Floats) -> Floats:
+        """By cluster: so many requests it would have had, if none were lost and it had always been listed."""
+        listed = self._listed.sum(axis=1)
+        blocks = ratio(self._busy.sum(axis=1) * (listed + self.schedule.joined), listed)
+        return np.asarray(row_mean(counts, self.seen * 1.0)[:, 0] * blocks)
+
+    def weights_for(self, counts: Floats) -> Floats:
+        """By cell, for requests that are counted by cluster and block. They add up to 1."""
+        weights = (counts[:, 0::2] + counts[:, 1::2] if self.schedule.paired else counts) * self.used
+        used, joined = self.used.any(axis=0), self.schedule.joined // (1 + self.schedule.paired)
+        since = np.append(used[::-1].cumsum()[::-1], 0)[joined]
+        scale = np.minimum(
+            ratio(self.traffic(counts), weights.sum(axis=1)), ratio(MAX_SCALE * len(used), since)
+        )
+        weights = weights * scale[:, None]
+        return ratio(weights, np.asarray(weights.sum()))
+
+    @cached_property
+    def complete_from(self) -> int:
+        """The first block that had today's clusters, but for a few whose traffic is slight."""
+        traffic, joined = self.traffic(self._counts), self.schedule.joined
+        order = np.argsort(-joined, kind="stable")
+        return int(joined[order][traffic[order].cumsum() > SLIGHT_SHARE * traffic.sum()].max(initial=0))
+
     @cached_property
     def block_weights(self) -> Floats:
         """By cluster and block. An effect is the difference between the arms' means with these weights."""
-        return self.weights.repeat(2, axis=1) if self.schedule.paired else self.weights * np.abs(self.signs)
+        if not self.schedule.paired:
+            return np.asarray(self.weights * np.abs(self.signs))
+        return np.stack([self.weights * (1 + side * self._tilt) for side in (1, -1)], 2).reshape(
+            self.seen.shape
+        )
+
+    def plain_differences(self, values: Floats) -> Floats:
+        """Both blocks of a pair count alike. That suits values which are no means over their requests."""
+        return (
+            self.signs * (values[:, 0::2] - values[:, 1::2])
+            if self.schedule.paired
+            else self.differences(values)
+        )
 
     def differences(self, values: Floats) -> Floats:
         if self.schedule.paired:
-            return self.signs * (values[:, 0::2] - values[:, 1::2])
-        centred = values - _row_mean(values, self.weights)
-        effects = _row_mean(self.signs * centred, self.weights)
-        left = centred - effects * (self.treated - _row_mean(self.treated, self.weights))
+            halfway = (values[:, 0::2] + values[:, 1::2]) / 2
+            excess = 2 * self.signs * self._tilt * (halfway - self._beside(halfway))
+            return np.asarray(self.plain_differences(values) + excess)
+        centred = values - row_mean(values, self.weights)
+        effects = row_mean(self.signs * centred, self.weights)
+        left = centred - effects * (self.treated - row_mean(self.treated, self.weights))
         # The cluster's level took a degree of freedom that `estimate` does not know about.
         blocks = self.used.sum(axis=1, keepdims=True)
         return np.asarray((effects + self.signs * left * np.sqrt(ratio(blocks - 1, blocks - 2))) * self.used)
@@ -107,15 +160,27 @@ class Contrast:
     def levels(self, values: Floats) -> Floats:
         """By cell: halfway between the arms."""
         if self.schedule.paired:
-            return (values[:, 0::2] + values[:, 1::2]) / 2
+            return (values[:, 0::2] + values[:, 1::2] + self._tilt * (values[:, 0::2] - values[:, 1::2])) / 2
         return values - (self.treated - 0.5) * self.by_cluster(self.differences(values))
+
+    def plain_levels(self, values: Floats) -> Floats:
+        return (values[:, 0::2] + values[:, 1::2]) / 2 if self.schedule.paired else self.levels(values)
+
+    def level(self, values: Floats, arm: int) -> float:
+        """The mean of an arm's own blocks, held ones too. Each hour of the day counts for its traffic."""
+        own = self._counts * (self.schedule.arms == arm)
+        part = np.arange(own.shape[1]) * self._block_us * PARTS_OF_A_DAY // UNITS_US["d"] % PARTS_OF_A_DAY
+        in_parts = 1.0 * (part[:, None] == np.arange(PARTS_OF_A_DAY))
+        weights = own * ratio(self._counts @ in_parts, own @ in_parts)[:, part]
+        shares = self.shares * weights.any(axis=1)
+        return float(ratio(shares, shares.sum()) @ row_mean(values, weights)[:, 0])
 
     def mean(self, cells: Floats) -> float:
         return float((self.weights * cells).sum())
 
     def by_cluster(self, cells: Floats) -> Floats:
         """A column of weighted means."""
-        return _row_mean(cells, self.weights)
+        return row_mean(cells, self.weights)
 
     def estimate(self, cells: Floats, fitted: int = 0) -> Estimate:
         """Needs MIN_PAIRS units. `fitted` is the degrees of freedom that the cells have lost."""
@@ -140,9 +205,10 @@ class Contrast:
     def rounding(self, values: Floats) -> float:
         return RESOLUTION * float(np.abs(values[self.seen]).max(initial=0))
 
-    def scatter(self, cells: Floats) -> Floats:
+    def scatter(self, cells: Floats, weights: Floats | None = None) -> Floats:
         """Each cell's part in the error. Centred by cluster, since each cluster's share is fixed."""
-        parts = self.weights * (cells - self.mean(cells))
+        weights = self.weights if weights is None else weights
+        parts = weights * (cells - (weights * cells).sum())
         size = self._cells
         centre = ratio(parts.sum(axis=1, keepdims=True), size) * (size > 1)
         return np.asarray(
@@ -153,7 +219,7 @@ class Contrast:
         """By block: what is left of the values without each cluster's level and effect."""
         effects = np.where(self._cells > 0, self.by_cluster(differences), self.mean(differences))
         left = values - effects * self.treated
-        return np.asarray((left - _row_mean(left, self.seen * 1.0)) * self.seen)
+        return np.asarray((left - row_mean(left, self.seen * 1.0)) * self.seen)
 
     def adjusted(self, values: Floats, edges: Edges | None = None) -> tuple[Floats, int]:
         """The differences less their predictable noise, and the degrees of freedom that this cost."""
@@ -193,8 +259,30 @@ class Contrast:
         outer = self._sides(edges.late, edges.early)
         if not edges.settled:
             return [outer]
-        inner = edges.late[:, 0::2] - edges.early[:, 1::2]
-        return [outer, inner, self._in_others(inner)]
+        # A pair's own slopes depend on its toss wherever the effect keeps to the clock.
+        return [outer, self._in_others(edges.late[:, 0::2] - edges.early[:, 1::2])]
+
+    @cached_property
+    def _tilt(self) -> Floats:
+        """By pair: how many more requests its first block had than its second, over both."""
+        first, second = self._counts[:, 0::2], self._counts[:, 1::2]
+        return ratio(first - second, first + second) * self.used
+
+    def _beside(self, cells: Floats) -> Floats:
+        """The mean of the cluster's nearest cells on either side. A lone cell has its own value."""
+        before, after = (np.take_along_axis(cells, each, axis=1) for each in self._nearest)
+        return np.asarray((before + after) / 2)
+
+    @cached_property
+    def _nearest(self) -> tuple[Integers, Integers]:
+        end = self.used.shape[1]
+        clock, edge = np.arange(end), ((0, 0), (1, 1))
+        before = np.pad(np.where(self.used, clock, -1), edge, constant_values=-1)[:, :-2]
+        after = np.pad(np.where(self.used, clock, end), edge, constant_values=end)[:, 2:]
+        before = np.maximum.accumulate(before, axis=1)
+        after = np.minimum.accumulate(after[:, ::-1], axis=1)[:, ::-1]
+        either = np.where(before >= 0, before, np.where(after < end, after, clock))
+        return either, np.where(after < end, after, either)
 
     def _sides(self, before: Floats, after: Floats) -> Floats:
         """By pair: one value of the block before it, less another of the block after it."""
@@ -245,5 +333,5 @@ def mean_of_others(values: Floats, known: Flags, matches: Integers) -> Floats:
     return ratio(outside(values * known), outside(known * 1.0))
 
 
-def _row_mean(values: Floats, weights: Floats) -> Floats:
+def row_mean(values: Floats, weights: Floats) -> Floats:
     return ratio((values * weights).sum(axis=1, keepdims=True), weights.sum(axis=1, keepdims=True))

@@ -20,12 +20,12 @@ from switchback.analysis.estimates.regression import Gaps, Regression
 from switchback.analysis.estimates.settling import Settled, Settling, daily_waves
 from switchback.analysis.estimates.shapes import WAITS, unsettled
 from switchback.analysis.estimates.spectrum import SeriesFit
+from switchback.analysis.estimates.washouts import Washouts
 from switchback.analysis.inputs.table import (
     ASSUMED_BLOCK_US,
     Flags,
     Floats,
     Integers,
-    over_slices,
     ran_its_arm,
     ratio,
 )
@@ -34,8 +34,6 @@ from switchback.schedule.durations import UNITS_US
 
 TELLING_LAG = 0.1
 """Of the time to settle. A lag of this length shows best that an effect moves at all."""
-GROUPED_WASHOUTS = 6
-"""So many in a row count as one in the error, since neighbours share a kept window and an hour."""
 SURELY_ACTS = 3
 """The short blocks' effect, in standard errors."""
 MIN_DAYS = 4
@@ -96,28 +94,15 @@ class LongRunEffect:
         return fit.slope(self._shown(self._treated) - self._shown(self._fleet_share))
 
     @cached_property
-    def _washouts(self) -> tuple[Floats, Floats, float]:
-        """Those that follow no flip, each against the kept windows on either side of it, and their weights.
-
-        Both are by cluster and block, from the second. The last is the share of requests in any washout.
-        """
-        measure, washout = self._measure, slice(self._table.washout_slices)
-        counts, sums = (over_slices(each, washout) for each in (measure.series.counts, measure.series.sums))
-        arms, seen = self._schedule.arms, self._seen
-        weights = counts[:, 1:] * ((arms[:, 1:] == arms[:, :-1]) & seen[:, 1:] & seen[:, :-1])
-        steps, back = ratio(sums, counts)[:, 1:] - measure.values[:, 1:], -np.diff(measure.values)
-        # Both windows ran one arm, so any mix of them will do. This one predicts the washout best.
-        unit = np.abs(back).max(initial=0) or 1.0
-        mix = ratio((weights * (steps / unit) * (back / unit)).sum(), (weights * (back / unit) ** 2).sum())
-        dropped = float((counts * seen).sum() / ((counts + measure.counts) * seen).sum())
-        return steps - mix.clip(0, 1) * back, weights, dropped
+    def washouts(self) -> Washouts:
+        return Washouts(self._measure)
 
     @cached_property
     def neighbours_in_washouts(self) -> tuple[tuple[str, ...], Estimate]:
         """Those whose arms may explain how washouts differ, and what is left to our arm beside them."""
         if not (self._table.washout_slices and self._table.neighbours and self._schedule.only_together):
             return (), NOTHING
-        steps, weights, _ = self._washouts
+        steps, weights = self.washouts.steps, self.washouts.weights
         if (used := weights.any(axis=0)).sum() < MIN_PAIRS:
             return (), NOTHING
         values, own = (np.average(a[:, used], 0, weights[:, used]) for a in (steps, self._treated[:, 1:]))
@@ -137,25 +122,23 @@ class LongRunEffect:
         """From the washouts that follow no flip."""
         if not self._table.washout_slices:
             return NOTHING
-        steps, weights, dropped = self._washouts
-        treated = self._treated[:, 1:]
-        on, off = (
-            ratio(each, each.sum(axis=1, keepdims=True))
-            for each in (weights * treated, weights * (1 - treated))
-        )
-        shares = self._contrast.shares * (on.any(axis=1) & off.any(axis=1))
-        parts = ratio(shares, shares.sum())[:, None] * (on - off)
-        groups = np.arange(steps.shape[1]) // min(1 + steps.shape[1] // (4 * MIN_PAIRS), GROUPED_WASHOUTS)
-        sizes = np.bincount(groups, np.abs(parts).sum(axis=0)) ** 2
-        if np.count_nonzero(sizes) < MIN_PAIRS:
+        if not (alone := self.washouts.step):
             return None
-        value = float((parts * steps).sum())
-        left = steps - value * treated
-        left -= ratio((left * weights).sum(axis=1, keepdims=True), weights.sum(axis=1, keepdims=True))
-        df = max(float(sizes.sum() ** 2 / (sizes**2).sum()) - 1, 1.0)
-        se = norm(1.0 * np.bincount(groups, (parts * left).sum(axis=0))) * math.sqrt((df + 1) / df)
-        alone, (names, beside_them) = Estimate(value, se, df), self.neighbours_in_washouts
-        return (no_surer_than(alone, beside_them) if names else alone).times(dropped)
+        names, beside_them = self.neighbours_in_washouts
+        return self.washouts.added(no_surer_than(alone, beside_them) if names else alone)
+
+    @cached_property
+    def unexplained_minutes(self) -> Estimate:
+        """What `minutes` has beyond an effect that is of one size throughout, or of one share."""
+        if not (minutes := self.minutes) or minutes is NOTHING:
+            return NOTHING
+        measure = self._measure
+        in_proportion = (
+            measure.effect.value * (self.washouts.control / measure.control - 1)
+            if measure.clear_of_zero
+            else 0.0
+        )
+        return minutes.less(float(np.clip(minutes.value, *sorted((0.0, in_proportion)))))
 
     @cached_property
     def fleet(self) -> FleetSeries:
@@ -193,12 +176,33 @@ class LongRunEffect:
         stay = 1 + clock - np.maximum.accumulate(clock * np.diff(treated, prepend=treated[0]))
         return np.asarray(treated + 2 * held * (1 + (stay > max(WAITS) * self.horizon)))
 
+    @cached_property
+    def _for_those_to_come(self) -> Floats:
+        """By block: what clusters that had yet to join would have added to the fleet's short-run effect."""
+        contrast = self._contrast
+        present = contrast.shares[:, None] * (
+            np.arange(self._seen.shape[1]) >= self._schedule.joined[:, None]
+        )
+        effects = contrast.by_cluster(self._measure.cells) - contrast.mean(self._measure.cells)
+        missing = (contrast.shares[:, None] - present) * effects
+        return ratio(missing.sum(axis=0), present.sum(axis=0))
+
+    @cached_property
+    def doubt_of_those_to_come(self) -> Estimate:
+        """The error of that, which the fleet's series cannot show."""
+        contrast, joined = self._contrast, self._schedule.joined
+        if not joined.any():
+            return NOTHING
+        unseen = np.sqrt(joined / self._seen.shape[1])[:, None] * contrast.scatter(self._measure.cells)
+        return Estimate(0.0, norm(unseen.sum(axis=0)), max(int(unseen.any(axis=0).sum()) - 1, 1))
+
     def holds_of_mean(self) -> tuple[Holds | None, Beside]:
         """Each cluster's own level is left out, so that losing one moves nothing."""
         if not self._was_held:
             return None, Beside()
         measure, counts, sides = self._measure, self.fleet.counts, self._schedule.sides
         values = measure.ratio.over_the_holds() if measure.ratio else measure.values
+        values = values + self._for_those_to_come * self._treated
         values = values - ratio((values * counts).sum(axis=1), counts.sum(axis=1))[:, None]
         if sides is None:
             return self.holds_of(self.fleet.of(values))

@@ -10,6 +10,7 @@ from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, Look, c
 from switchback.analysis.estimates.quantiles import spread
 from switchback.analysis.estimates.ratios import Ratio
 from switchback.analysis.inputs.table import (
+    ASSUMED_BLOCK_US,
     DEFAULT_HARM_SHARE,
     Flags,
     Floats,
@@ -48,7 +49,9 @@ class Measure:
             self.idle = self.idle | (self.recorded == 0) & (self.confirmed > 0)
         parts = self.series.parts
         sizes = ratio(np.abs(over_slices(parts[1].sums, self.kept)), self.counts) if parts else None
-        self.contrast = Contrast(table.schedule, self.counts, self.idle, sizes)
+        self.contrast = Contrast(
+            table.schedule, self.counts, self.idle, sizes, table.block_us or ASSUMED_BLOCK_US
+        )
         self.ratio = Ratio(parts, self.contrast, self.counts, self.kept) if parts else None
         if self.ratio:
             self.series = self.ratio.with_values(self.series)
@@ -115,7 +118,12 @@ class Measure:
 
     @cached_property
     def control(self) -> float:
-        return self.contrast.mean(self._control_cells)
+        """In kept windows, over the same hours as the effect."""
+        contrast = self.contrast
+        if not (parts := self.series.parts):
+            return contrast.level(self.values, 0)
+        top, bottom = (contrast.level(ratio(over_slices(p.sums, self.kept), self.counts), 0) for p in parts)
+        return top / bottom if bottom else contrast.mean(self._control_cells)
 
     @cached_property
     def _control_estimate(self) -> Estimate:

@@ -1,7 +1,8 @@
 """Effects on quantiles: merge each arm's histograms, interpolate, and jackknife over the tosses.
 
-The mean of the blocks' own quantiles is not a quantile of anything, so histograms are merged first. The two
-blocks of a short pair are scaled to the same size, which gives both arms the same mix of clusters and hours.
+The mean of the blocks' own quantiles is not a quantile of anything, so histograms are merged first. Each
+request counts once. Where data was lost, the two blocks of a short pair are scaled to the same size instead,
+which gives both arms the same mix of clusters and hours.
 A bucket is up to 3% wide, so the interval also allows for where in it the values lie.
 """
 

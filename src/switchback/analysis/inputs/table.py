@@ -88,6 +88,13 @@ class Schedule:
         return np.asarray(self.arms[:, 0::2] + self.arms[:, 1::2] == 1)
 
     @cached_property
+    def joined(self) -> Integers:
+        """By cluster: its first block with an arm, if it is still listed in the last. Otherwise 0."""
+        listed = self.arms != NO_ARM
+        before = (~np.logical_or.accumulate(listed, axis=1)).sum(axis=1)
+        return np.asarray(before * listed[:, -1:].any(axis=1))
+
+    @cached_property
     def together(self) -> Flags:
         return on_one_arm(self.arms)
 
@@ -146,6 +153,14 @@ class Histograms:
 
     def first(self, pairs: int) -> "Histograms":
         return Histograms(self.keys, self.short[:pairs], None if self.blocks is None else self.blocks[:pairs])
+
+    def by_requests(self, pairs: Flags) -> "Histograms":
+        """In these pairs, if every cluster flipped and has both blocks, each block has its own size."""
+        if self.blocks is None:
+            return self
+        own = self.blocks.sum(axis=1)
+        pairs = pairs & np.isclose(own.sum(axis=(1, 2)), self.short.sum(axis=(1, 2)), rtol=1e-3)
+        return replace(self, short=np.where(pairs[:, None, None], own, self.short))
 
     def only_in(self, pairs: Flags) -> "Histograms":
         kept = pairs[:, None, None]

@@ -9,6 +9,7 @@ from msgspec.structs import astuple, replace
 
 from switchback.analysis.checks import biases
 from switchback.analysis.checks.biases import Biases
+from switchback.analysis.checks.carry_over import SHOWN_ERROR, shown
 from switchback.analysis.checks.data_loss import DataLoss
 from switchback.analysis.checks.evidence import explain
 from switchback.analysis.checks.loss_under_load import FIND_THE_CAUSE, Hidden
@@ -16,7 +17,7 @@ from switchback.analysis.checks.neighbours import check_neighbours
 from switchback.analysis.checks.outlasting import TAIL_SHARE, check_outlasting_tail
 from switchback.analysis.checks.tail import check_tail
 from switchback.analysis.checks.unbucketed import check_unbucketed, counts_for_holds
-from switchback.analysis.estimates.answer import Answer
+from switchback.analysis.estimates.answer import Answer, hull
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, Look
 from switchback.analysis.estimates.long_run_effect import Beside, LongRunEffect
 from switchback.analysis.estimates.measure import Measure
@@ -28,10 +29,11 @@ from switchback.analysis.estimates.quantiles import (
     quantile_effect,
     value_step,
 )
+from switchback.analysis.inputs.table import Flags
 from switchback.analysis.report import SHIPPABLE, Check, Interval, MetricResult
 from switchback.analysis.verdicts.checklist import OF_STATUS, ruled
 from switchback.analysis.verdicts.guardrails import CLEARED
-from switchback.analysis.verdicts.headline import amount
+from switchback.analysis.verdicts.headline import amount, signed
 from switchback.analysis.verdicts.lasting import CLEAR, clear_range, in_all, lasting_range
 from switchback.analysis.verdicts.rule import (
     decide,
@@ -42,6 +44,9 @@ from switchback.analysis.verdicts.rule import (
     verdict_of,
 )
 from switchback.wire.stamp import Arm
+
+NEXT_TO_NOTHING = 0.01
+"""Of a block's requests. With more lost, a pair's blocks are scaled to one size, to keep the mix of clusters."""
 
 
 @dataclass(frozen=True)
@@ -73,11 +78,13 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
         margin=margin,
         tolerated=tolerated(margin, row, events_in, answer.noise + hidden),
         basis="long_holds" if answer.from_holds else "short_blocks",
-        short_blocks=widened(plain),
+        short_blocks=widened(answer.look.interval(answer.short_run)),
         likeliest=widened(answer.likeliest),
         launch=launch,
         long_holds=launch if answer.settled else Interval(),
     ).showing(widened(answer.interval))
+    if answer.biases.fades:
+        row = _if_the_loss_fades(row, has_settled=answer.settled is not None)
     measured = row.likeliest if answer.settled and answer.look.final else row.interval
     if is_large_regression(row) and decide(measured, row) != "worse":
         return replace(row, basis="short_blocks").showing(row.short_blocks)
@@ -97,6 +104,18 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
     if answer.beside_all:
         ranges.append(clear_range(answer.beside_all[0]))
     return replace(row, lasting=in_all(ranges))
+
+
+def _if_the_loss_fades(row: MetricResult, has_settled: bool) -> MetricResult:
+    """Short blocks then prove no loss. Only holds can."""
+
+    def to_zero(interval: Interval) -> Interval:
+        return _stretched(interval, max(harm(interval, row)[0], 0) * (-1 if row.better == "lower" else 1))
+
+    row = replace(row, short_blocks=to_zero(row.short_blocks))
+    if has_settled and row.basis == "long_holds":
+        return row
+    return replace(row, likeliest=to_zero(row.likeliest)).showing(to_zero(row.interval))
 
 
 def launch_checks(measure: Measure, row: MetricResult, answer: Answer, short: Interval) -> list[Check]:
@@ -163,7 +182,10 @@ def check_silenced_tail(
 
 
 def _allowing_for(row: MetricResult, hidden: Hidden, arm: Arm) -> MetricResult:
-    move = hidden.size if (arm == Arm.TREATMENT) == (row.better == "lower") else -hidden.size
+    return _with_room(row, hidden.size if (arm == Arm.TREATMENT) == (row.better == "lower") else -hidden.size)
+
+
+def _with_room(row: MetricResult, move: float) -> MetricResult:
     low, high = row.lasting.low, row.lasting.high
     row = replace(row, lasting=Interval(None, low and low + min(move, 0), high and high + max(move, 0)))
     row = replace(row, launch=_stretched(row.launch, move), long_holds=_stretched(row.long_holds, move))
@@ -213,14 +235,29 @@ def short_quantile(measure: Measure, q: float, look: Look) -> QuantileEffect | N
     series = measure.series
     if not (histograms := series.histograms):
         return None
-    compared = np.asarray(measure.table.schedule.compared.any(axis=0))
+    compared, whole = _pairs_for_quantiles(measure)
     step, kept_bits = value_step(series.sums[:, :100]), series.metric.kept_bits
-    found = quantile_effect(histograms.keys, histograms.short[compared], q, look, step, kept_bits)
-    return across_buckets(found, *series.edges, compared, q, look) if found and series.edges else found
+    found = quantile_effect(
+        histograms.keys, histograms.by_requests(whole).short[compared], q, look, step, kept_bits
+    )
+    if not (found and series.edges):
+        return found
+    return across_buckets(
+        found, series.edges[0].by_requests(whole), series.edges[1].by_requests(whole), compared, q, look
+    )
+
+
+def _pairs_for_quantiles(measure: Measure) -> tuple[Flags, Flags]:
+    """The short pairs that have today's clusters, and the pairs that lost next to nothing."""
+    schedule, missing = measure.table.schedule, measure.table.missing
+    lost = measure.excluded + measure.invalid + (0 if missing is None else missing * measure.confirmed)
+    whole = lost.sum(axis=0) <= NEXT_TO_NOTHING * measure.confirmed.sum(axis=0)
+    since = np.arange(measure.table.pairs) >= measure.contrast.complete_from // 2
+    return np.asarray(schedule.compared.any(axis=0) & since), np.asarray(whole[0::2] & whole[1::2])
 
 
 def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, trust: Trust) -> MetricResult:
-    """A quantile has no slices of its own, so it takes its mean's checks, and their biases in proportion."""
+    """A quantile has no slices of its own, so it takes its mean's checks."""
     row = replace(row, statistic=f"p{100 * q:.10g}")
     found = short_quantile(measure, q, look) if trust.biases else None
     if not (found and trust.biases and measure.series.histograms):
@@ -241,8 +278,12 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
 
     def answer_from_holds(with_incidents: bool) -> Answer:
         by_block = quantile_by_block(histograms, q, measure.table.schedule, launch.phases, with_incidents)
+        if by_block is not None and (joined := measure.contrast.complete_from):
+            by_block[:joined] += (
+                _before_the_last_join(measure, q, look, found) * launch.fleet.treated[:joined]
+            )
         holds, beside = (None, Beside()) if by_block is None else launch.holds_of(by_block, q)
-        return Answer(of_mean, found.estimate, holds, look, scale, beside)
+        return Answer(of_mean, found.estimate, holds, look, scale, beside, of_quantile=True)
 
     answer = answer_from_holds(with_incidents=False)
     blank = replace(row, control=found.control, control_error=found.control_error)
@@ -262,7 +303,61 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     if answer.settled:
         whole = answered(measure, blank, answer_from_holds(with_incidents=True), found.interval)
         row = _allowing_for_incidents(row, whole, look)
+    row = _allowing_for_washouts(measure, row, q, of_mean.launch, look)
     return concluded(row, (*trust.checks, *row.checks))
+
+
+def _before_the_last_join(measure: Measure, q: float, look: Look, found: QuantileEffect) -> float:
+    """What the short-run effect on today's clusters has beyond that on the earlier ones."""
+    histograms, pairs = measure.series.histograms, measure.contrast.complete_from // 2
+    assert histograms
+    earlier = histograms.short[:pairs][measure.table.schedule.compared.any(axis=0)[:pairs]]
+    then = quantile_effect(histograms.keys, earlier, q, look, 0.0)
+    return found.estimate.value - then.estimate.value if then else 0.0
+
+
+def _allowing_for_washouts(
+    measure: Measure, row: MetricResult, q: float, of_mean: LongRunEffect, look: Look
+) -> MetricResult:
+    """Washouts have sums and no histograms. So where their sums stand out, the quantile is less well known.
+
+    If they have another level, the effect may be as much larger or smaller. If treatment does more there than
+    that explains, all of it may fall on the few requests that decide the quantile.
+    """
+    if row.low is None or row.high is None:
+        return row
+
+    def at_any_level(interval: Interval) -> Interval:
+        return hull(interval, *(_times(interval, each) for each in of_mean.washouts.levels))
+
+    if measure.series.metric.margin is not None:  # A margin in percent grows with the level.
+        row = replace(row, launch=at_any_level(row.launch))
+    row = row.showing(at_any_level(row.interval))
+    extra = of_mean.unexplained_minutes
+    if abs(extra.value) <= max(extra.half_width(biases.BEYOND_CHANCE), measure.least_error):
+        return row
+    move = math.copysign(abs(extra.value) + extra.half_width(SHOWN_ERROR), extra.value) / min(q, 1 - q)
+    wider = replace(
+        row, short_blocks=_stretched(row.short_blocks, move), likeliest=_stretched(row.likeliest, move)
+    )
+    wider = _with_room(wider, move)
+    finding = (
+        f"Treatment moves the mean of {row.metric} by {shown(extra)} more through its washouts. Those have no "
+        f"histograms, so {row.name} could move by {signed(move)} more."
+    )
+    if _may_ship(wider, look) or verdict_of(wider) == "worse":
+        return replace(wider, checks=(*row.checks, Check("minutes", "passed", finding, bears=True)))
+    step = "Run a new experiment whose washout misses those minutes, as with a block that does not divide an hour."
+    others = (check for check in row.checks if check.name != "launch")
+    return replace(wider, checks=(Check("minutes", "suspect", finding, step), *others))
+
+
+def _times(interval: Interval, factor: float) -> Interval:
+    return Interval(*(each and each * factor for each in astuple(interval)))
+
+
+def _may_ship(row: MetricResult, look: Look) -> bool:
+    return verdict_of(row) in SHIPPABLE if look.of_primary else guard_of(row, look.final) in CLEARED
 
 
 def _allowing_for_incidents(row: MetricResult, whole: MetricResult, look: Look) -> MetricResult:
@@ -281,15 +376,14 @@ def _allowing_for_incidents(row: MetricResult, whole: MetricResult, look: Look) 
     def reaching(interval: Interval) -> Interval:
         return _stretched(interval, worse * max(harm(whole.launch, whole)[1] - harm(interval, row)[1], 0))
 
-    def may_ship(each: MetricResult) -> bool:
-        return verdict_of(each) in SHIPPABLE if look.of_primary else guard_of(each, look.final) in CLEARED
-
     wider = replace(row, launch=reaching(row.launch), long_holds=reaching(row.long_holds), lasting=lasting)
     wider = (
-        replace(wider, tolerated=max(row.tolerated or 0, whole.tolerated or 0)) if may_ship(row) else wider
+        replace(wider, tolerated=max(row.tolerated or 0, whole.tolerated or 0))
+        if _may_ship(row, look)
+        else wider
     )
     wider = wider.showing(reaching(row.interval))
-    if may_ship(wider) or not may_ship(row):
+    if _may_ship(wider, look) or not _may_ship(row, look):
         return wider
     finding = f"One spell on treatment is bad enough to decide {row.name}. It may be an incident, or a stall."
     step = "Find out what happened in it. If it was an incident, you can set it aside."

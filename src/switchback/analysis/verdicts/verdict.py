@@ -23,10 +23,13 @@ def mean_result(
     biases = Biases(measure)
     answer = Answer(biases, measure.effect, biases.holds, look, beside=biases.beside)
     row = replace(
-        row, control=measure.control, control_error=measure.control_error(look), ceiling=measure.ceiling
+        row,
+        control=biases.launch.washouts.control,
+        control_error=measure.control_error(look),
+        ceiling=measure.ceiling,
     )
     row = answered(measure, row, answer, look.interval(measure.effect))
-    row = _with_earlier_regression(measure, row)
+    row = row if biases.fades else _with_earlier_regression(measure, row)
     # Loss comes before the biases, since it can look like one.
     checks = [*_check_tosses(measure), *loss.checks(), *biases.checks]
     if measure.table.primary_quantile is None:
@@ -53,7 +56,7 @@ def _with_earlier_regression(measure: Measure, row: MetricResult) -> MetricResul
 
     A later interval can be the wider one only at first, when the ramp's pairs drop out of it.
     """
-    table, effect = measure.table, measure.effect.value
+    table, effect = measure.table, row.short_blocks.effect
     seems = is_large_regression(replace(row, short_blocks=Interval(effect, effect, effect)))
     if seems and not is_large_regression(row) and not measure.guardrails:
         for pairs in range(MIN_PAIRS, min(table.pairs, MIN_UNCONFOUNDED_PAIRS)):

@@ -1,0 +1,174 @@
+"""The minutes that a kept window leaves out, which a launch would serve too.
+
+1. A washout that follows no flip is as settled as the kept window after it. Only those are compared.
+2. The effect over whole blocks is one sum over both windows, in which each cluster and hour of each window
+   counts for its own requests.
+3. A ratio's is that of numerator less R times denominator, over treatment's denominator, where R is control's
+   ratio over whole blocks. That is exactly the difference between the arms' ratios.
+"""
+
+import math
+from functools import cached_property
+
+import numpy as np
+
+from switchback.analysis.estimates.contrast import row_mean
+from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, norm
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.inputs.table import Floats, over_slices, ratio
+
+GROUPED_WASHOUTS = 6
+"""So many in a row count as one in the error, since neighbours share a kept window and an hour."""
+CLEAR_STEP, LEAST_STEP = 4, 0.01
+"""Control has another level in washouts if that shows by so many standard errors, and by this share."""
+
+
+class Washouts:
+    """Arrays are by cluster and block. `weights` and every step start at the second block."""
+
+    def __init__(self, measure: Measure) -> None:
+        self._measure, self._contrast = measure, measure.contrast
+        self._slices, series = slice(measure.table.washout_slices), measure.series
+        self._counts = over_slices(series.counts, self._slices)
+        arms, seen = measure.table.schedule.arms, measure.contrast.seen
+        self._unflipped = (arms[:, 1:] == arms[:, :-1]) & seen[:, 1:] & seen[:, :-1]
+        self._treated = measure.contrast.treated[:, 1:]
+        self.weights: Floats = self._counts[:, 1:] * self._unflipped
+        served = self._counts
+        if series.washout and series.guard and not series.parts:
+            # Those just after a flip may be unconfirmed, and a launch would serve them too.
+            served = np.maximum(served, series.washout.counts - series.guard.counts)
+        self._cells = measure.contrast.weights_for(served)
+        self._traffic = measure.contrast.traffic(served)
+        whole = self._traffic.sum() + measure.contrast.traffic(measure.counts).sum()
+        self.share = float(self._traffic.sum() / whole)
+        """Of all requests."""
+
+    @cached_property
+    def steps(self) -> Floats:
+        """Each washout, less the kept windows on either side of it."""
+        return self._steps(*self._values)
+
+    @cached_property
+    def step(self) -> Estimate | None:
+        """How far the effect in a washout differs from that beside it. None with too few to tell."""
+        return self._by_arm(self.steps, self.weights, self._traffic)
+
+    def added(self, step: Estimate) -> Estimate:
+        """What washouts with this `step` add to the effect in kept windows."""
+        measure, contrast = self._measure, self._contrast
+        cells, own = contrast.differences(self._values[0]), contrast.differences(measure.values)
+        weights = (1 - self.share) * contrast.weights + self.share * self._cells
+        whole, kept = contrast.scatter(cells, weights).sum(axis=0), contrast.scatter(own).sum(axis=0)
+        # It is added to the kept windows' effect as if independent, so it must cover what they share.
+        shared = math.sqrt(max(norm(whole) - norm(kept), 0)) * math.sqrt(norm(whole) + norm(kept))
+        moved = float((weights * cells).sum()) - contrast.mean(own)
+        return step.times(self.share).plus(Estimate(moved, max(norm(whole - kept), shared), contrast.units))
+
+    @cached_property
+    def control(self) -> float:
+        """Over whole blocks. It is the kept windows' unless the washouts' clearly differs."""
+        measure = self._measure
+        if not (self.weights.any() and self._stands_apart):
+            return measure.control
+        if not measure.series.parts:
+            return self._level(measure.values, self._in_washout(measure.series.sums), 0, measure.control)
+        return self._centre[0]
+
+    @cached_property
+    def levels(self) -> tuple[float, float]:
+        """The least and the greatest mean of a slice of control's washouts, over the kept window's."""
+        series, weights = self._measure.series, self.weights * (1 - self._treated)
+        if not (weights.any() and self._stands_apart and self._measure.clear_of_zero):
+            return 1.0, 1.0
+        counts, sums = (
+            each[:, 1:, self._slices] * (weights > 0)[..., None] for each in (series.counts, series.sums)
+        )
+        counts, sums = counts.sum(axis=(0, 1)), sums.sum(axis=(0, 1))
+        levels = (sums[counts > 0] / counts[counts > 0] / self._measure.control).clip(min=0)
+        return float(levels.min(initial=1)), float(levels.max(initial=1))
+
+    def across_the_edge(self, late: Floats, early: Floats) -> Estimate | None:
+        """How far the effect moves from late in one kept window to early in the next, with no flip between."""
+        counts = self._measure.counts
+        steps = early[:, 1:] - late[:, :-1]
+        return self._by_arm(steps, counts[:, 1:] * self._unflipped, self._contrast.traffic(counts))
+
+    @cached_property
+    def _stands_apart(self) -> bool:
+        measure, weights = self._measure, self.weights * (1 - self._treated)
+        steps = self._steps(measure.values, self._in_washout(measure.series.sums))
+        # A washout may differ just by coming from other clusters.
+        steps = steps + self._contrast.by_cluster(self._contrast.levels(measure.values))
+        steps = steps - self._contrast.mean(self._contrast.levels(measure.values))
+        parts = self._parts(weights, self._traffic)
+        if not (found := _summed(parts, steps, steps - row_mean(steps, weights))):
+            return False
+        least = max(CLEAR_STEP * found.se, measure.least_error, LEAST_STEP * abs(measure.control))
+        return abs(found.value) > least and abs(found.z) > CLEAR_STEP
+
+    @cached_property
+    def _values(self) -> tuple[Floats, Floats]:
+        """For each request of the kept window, and of the washout."""
+        measure = self._measure
+        if not (measure.series.parts and all(np.isfinite(self._centre)) and self._centre[1]):
+            return measure.values, self._in_washout(measure.series.sums)
+        (centre, size), (top, bottom) = self._centre, self._ratio_parts
+        return (top[0] - centre * bottom[0]) / size, (top[1] - centre * bottom[1]) / size
+
+    @cached_property
+    def _ratio_parts(self) -> list[tuple[Floats, Floats]]:
+        measure = self._measure
+        return [
+            (ratio(over_slices(part.sums, measure.kept), measure.counts), self._in_washout(part.sums))
+            for part in measure.series.parts or ()
+        ]
+
+    @cached_property
+    def _centre(self) -> tuple[float, float]:
+        """Control's ratio, and treatment's denominator for each request."""
+        top, bottom = self._ratio_parts
+        below = self._level(*bottom, 0)
+        return self._level(*top, 0) / below if below else self._measure.control, self._level(*bottom, 1)
+
+    def _level(self, kept: Floats, washout: Floats, arm: int, in_kept: float | None = None) -> float:
+        """An arm's mean over whole blocks."""
+        contrast, weights = self._contrast, self.weights * (self._treated == arm)
+        in_kept = contrast.level(kept, arm) if in_kept is None else in_kept
+        if not weights.any():
+            return in_kept
+        in_washout = float((self._parts(weights, self._traffic) * washout[:, 1:]).sum())
+        return (1 - self.share) * in_kept + self.share * in_washout
+
+    def _in_washout(self, sums: Floats) -> Floats:
+        return ratio(over_slices(sums, self._slices), self._counts)
+
+    def _steps(self, kept: Floats, washout: Floats) -> Floats:
+        steps, back, weights = washout[:, 1:] - kept[:, 1:], -np.diff(kept), self.weights
+        # Both windows ran one arm, so any mix of them will do. This one predicts the washout best.
+        unit = np.abs(back).max(initial=0) or 1.0
+        mix = ratio((weights * (steps / unit) * (back / unit)).sum(), (weights * (back / unit) ** 2).sum())
+        return np.asarray(steps - mix.clip(0, 1) * back)
+
+    def _by_arm(self, steps: Floats, weights: Floats, traffic: Floats) -> Estimate | None:
+        on, off = weights * self._treated, weights * (1 - self._treated)
+        traffic = traffic * (on.any(axis=1) & off.any(axis=1))
+        parts = self._parts(on, traffic) - self._parts(off, traffic)
+        left = steps - float((parts * steps).sum()) * self._treated
+        return _summed(parts, steps, left - row_mean(left, weights))
+
+    @staticmethod
+    def _parts(weights: Floats, traffic: Floats) -> Floats:
+        """They add up to 1, and each cluster that has any counts for its traffic."""
+        traffic = traffic * weights.any(axis=1)
+        return ratio(traffic, traffic.sum())[:, None] * ratio(weights, weights.sum(axis=1, keepdims=True))
+
+
+def _summed(parts: Floats, steps: Floats, noise: Floats) -> Estimate | None:
+    groups = np.arange(steps.shape[1]) // min(1 + steps.shape[1] // (4 * MIN_PAIRS), GROUPED_WASHOUTS)
+    sizes = np.bincount(groups, np.abs(parts).sum(axis=0)) ** 2
+    if np.count_nonzero(sizes) < MIN_PAIRS:
+        return None
+    df = max(float(sizes.sum() ** 2 / (sizes**2).sum()) - 1, 1.0)
+    se = norm(1.0 * np.bincount(groups, (parts * noise).sum(axis=0))) * math.sqrt((df + 1) / df)
+    return Estimate(float((parts * steps).sum()), se, df)
