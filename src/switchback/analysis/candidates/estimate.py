@@ -1,9 +1,11 @@
 """Each arm's effect on one metric, from a screen's turns.
 
 It is one weighted regression, with a level for each cluster and for each turn. Clusters count by their
-traffic, so the effect is the fleet's. A cluster wanders slowly, so each turn is taken as a change from the
-one before, as far as the residuals say that helps. An arm that spoils the turn after it would gain by that,
-so the arm before gets a term too.
+traffic, so the effect is the fleet's. A turn's level takes most from the busiest cluster's say, so its weight
+is raised to make up for that. Where no weight can, turns get no levels.
+
+A cluster wanders slowly, so each turn is taken as a change from the one before, as far as the residuals say
+that helps. An arm that spoils the turn after it would gain by that, so the arm before gets a term too.
 """
 
 from typing import NamedTuple
@@ -15,6 +17,8 @@ from scipy.special import stdtrit
 Floats = NDArray[np.float64]
 
 MOST_MEMORY = 0.95
+WRONG_SAY = 0.01
+"""Of all clusters' say. So much may go to other clusters than their traffic gives it to."""
 _TINY = 1e-9
 
 
@@ -54,6 +58,7 @@ class Effects:
         weights = shares * levels / max(shares.sum(), _TINY)
         self._scale, rows = float(weights.sum()), weights > 0
         self._seen, self._weights = seen[rows], weights[rows] / (self._scale or 1)
+        self._shares = self._weights
         self._values = values[rows] / levels[rows, None]
         self._arms = np.eye(count)[arms[rows]] * self._seen[..., None]
         self._fit = self._best_fit() if rows.any() else None
@@ -72,13 +77,16 @@ class Effects:
 
     def level(self, arm: int) -> float:
         """The metric's mean under that arm."""
-        weights = self._arms[..., arm] * self._weights[:, None]
+        weights = self._arms[..., arm] * self._shares[:, None]
         return float((weights * self._values).sum() / max(weights.sum(), _TINY)) * self._scale
 
     def _best_fit(self) -> _Fit:
         """A level for each turn takes clusters that were on different arms in it."""
-        plain = self._fitted(self._arms, 0, by_turn=True)
-        if not (by_turn := self._compares_all(plain)):
+        raised = _beside_levels_of_turns(self._shares)
+        self._weights = self._shares if raised is None else raised
+        plain = self._fitted(self._arms, 0, by_turn=raised is not None)
+        if not (by_turn := raised is not None and self._compares_all(plain)):
+            self._weights = self._shares
             plain = self._fitted(self._arms, 0, by_turn=False)
         left = plain.residuals * np.sqrt(self._weights)[:, None]
         memory = float(np.clip((left[:, 1:] * left[:, :-1]).sum() / ((left**2).sum() or 1), 0, MOST_MEMORY))
@@ -118,6 +126,19 @@ class Effects:
         overlaps = np.diag(weights @ self._seen) - (along[..., 0].T * weights) @ along[..., 0]
         shared = _inverted(overlaps)[0] @ np.tensordot(weights, cells, 1)
         return self._without_levels(cells - shared * self._seen[..., None], level, by_turn=False)
+
+
+def _beside_levels_of_turns(shares: Floats) -> Floats | None:
+    """The weights that give each cluster its share of the say, which is w(1 - w). None if there are none."""
+    weights = shares
+    for _ in range(20):
+        says = weights * (1 - weights)
+        if not says.sum() or weights.max() > 2 / 3:
+            return None
+        if np.abs(says / says.sum() - shares).sum() / 2 <= WRONG_SAY:
+            return weights
+        weights = shares / (1 - weights) / (shares / (1 - weights)).sum()
+    return None
 
 
 def _inverted(products: Floats) -> tuple[Floats, Floats]:

@@ -31,7 +31,9 @@ def ranking(experiment: Experiment, readings: Readings, end_block: int) -> Ranki
         for name, why in step.dropped.items():
             rows[name] = replace(rows[name], status=why, dropped_block=step.first_block)
     for stay in sorted({step.stay for step in screen.steps}):
-        effects = readings.effects(metric, measured_turns(screen, end_block, stay))
+        effects = readings.effects(
+            metric, measured_turns(screen, end_block, stay), experiment.primary_quantile
+        )
         control = abs(effects.level(0))
         for arm, name in enumerate(readings.names):
             if arm and (gap := effects.gap(arm, 0)):

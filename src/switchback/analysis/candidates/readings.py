@@ -1,4 +1,8 @@
-"""What a screen needs of its seals: one value of each metric for each cluster and block."""
+"""What a screen needs of its seals: one value of each metric for each cluster and block.
+
+A quantile is that of all an arm's requests, as in the verdict. A block's value is then that quantile, moved
+by as much as its own share of requests beyond it would move it.
+"""
 
 import math
 from collections.abc import Mapping, Sequence
@@ -6,10 +10,10 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from switchback.analysis.candidates.estimate import Effects, Floats
-from switchback.analysis.inputs.table import ran_its_arm
+from switchback.analysis.estimates.quantiles import quantiles_of, shares_below
+from switchback.analysis.inputs.table import Integers, ran_its_arm, ratio
 from switchback.clock import SECOND_US
-from switchback.ledger.histogram import bucket_bounds
-from switchback.ledger.seal import MetricSummary, Seal
+from switchback.ledger.seal import Seal
 from switchback.schedule.experiment import Experiment
 from switchback.schedule.plan import KEPT
 from switchback.schedule.versions import ExperimentRecord
@@ -29,6 +33,8 @@ class Readings:
         """By cluster and block, a place in `names`."""
         self.cells = {name: np.zeros((2, len(clusters), 0)) for name in experiment.metrics}
         """By metric: the values, and the traffic behind them, which is 0 where there is no value."""
+        self._histograms: dict[tuple[int, int], tuple[Integers, Floats]] = {}
+        """By cluster and block, if a quantile decides: the primary metric's buckets, and their counts."""
         self.failures = np.zeros((2, len(clusters), 0))
         """The deaths, and the share of requests that went unrecorded. NaN where nobody counted."""
 
@@ -49,15 +55,46 @@ class Readings:
         if ran_its_arm(sum(seal.confirmed[KEPT]), left_out) and Status.SUSPENDED.label not in seal.excluded:
             for name, cells in self.cells.items():
                 cells[:, *cell] = self._value(name, seal, included, excluded)
+            primary = self.experiment.primary_metric
+            if self.experiment.primary_quantile and self.cells[primary][1, *cell]:
+                own = seal.metrics[primary]
+                self._histograms[cell] = np.array(own.buckets, np.int64), np.array(own.bucket_counts, float)
 
-    def effects(self, metric: str, turns: Sequence[range]) -> Effects:
-        """Each turn is the blocks in which one stay is measured."""
+    def effects(self, metric: str, turns: Sequence[range], quantile: float | None = None) -> Effects:
+        """Each turn is the blocks in which one stay is measured. Only the primary metric has a `quantile`."""
         self.reach(turns[-1].stop if turns else 0)
         blocks = np.array(turns, np.int64).reshape(len(turns), -1) if turns else np.zeros((0, 1), np.int64)
         values, traffic = self.cells[metric][:, :, blocks]
+        if quantile:
+            values = self._around_quantiles(quantile, set(blocks.ravel().tolist()))[:, blocks]
         whole: Floats = traffic.sum(axis=2)
         means = (values * traffic).sum(axis=2) / np.where(whole > 0, whole, np.nan)
         return Effects(means, whole, self.arms[:, blocks].max(axis=2), len(self.names))
+
+    def _around_quantiles(self, q: float, blocks: set[int]) -> Floats:
+        """By cluster and block."""
+        values, step = np.zeros(self.arms.shape), min(q, 1 - q) / 2
+        for arm in range(len(self.names)):
+            own = {
+                cell: its
+                for cell, its in self._histograms.items()
+                if cell[1] in blocks and self.arms[cell] == arm
+            }
+            if not own:
+                continue
+            keys, counts = (np.concatenate(each) for each in zip(*own.values(), strict=True))
+            distinct, places = np.unique(keys, return_inverse=True)
+            merged = 1.0 * np.bincount(places, counts)
+            low, middle, high = (
+                float(quantiles_of(distinct, merged, each)) for each in (q - step, q, q + step)
+            )
+            below = counts * shares_below(distinct, np.array([middle]))[0, places]
+            cell_of = np.repeat(np.arange(len(own)), [len(each) for each, _ in own.values()])
+            beyond = below.sum() / counts.sum() - ratio(
+                np.bincount(cell_of, below), np.bincount(cell_of, counts)
+            )
+            values[tuple(np.array(list(own)).T)] = middle + beyond * (high - low) / (2 * step)
+        return values
 
     def _value(self, name: str, seal: Seal, included: Totals, excluded: Totals) -> tuple[float, float]:
         experiment, metric = self.experiment, self.experiment.metrics[name]
@@ -68,25 +105,15 @@ class Readings:
             return (total / below, abs(below)) if below else (0, 0)
         if not count:
             return 0, 0
-        if name == experiment.primary_metric and experiment.primary_quantile:
-            return _quantile(seal.metrics[name], experiment.primary_quantile), count
         if metric.gauge == "sum":
             edges_us = seal.plan.edges_us()
             first, end = (math.ceil(edges_us[at] / experiment.tick_us) for at in (KEPT.start, KEPT.stop))
             sources = (count + excluded.get(name, (0,))[0]) / max(end - first, 1)
             return total / count * sources, 1
-        return total / count, 1 if metric.gauge else count
+        return total / count, count
 
 
 def _failures(seal: Seal) -> tuple[float, float]:
     deaths = (seal.deaths.count if seal.deaths else 0) + (seal.vanished.count if seal.vanished else 0)
     requests = seal.requests
     return deaths, requests.unrecorded / requests.begun if requests and requests.begun else math.nan
-
-
-def _quantile(summary: MetricSummary, share: float) -> float:
-    """Values are taken to be evenly spread inside a bucket."""
-    counts = np.array(summary.bucket_counts, float)
-    ranks = np.column_stack([counts.cumsum() - counts, counts.cumsum()])
-    edges = np.column_stack(bucket_bounds(np.array(summary.buckets, np.int64)))
-    return float(np.interp(share * counts.sum(), ranks.ravel(), edges.ravel()))

@@ -16,7 +16,8 @@ from msgspec.structs import replace
 from switchback.analysis.candidates.estimate import Effects, Gap
 from switchback.analysis.candidates.failures import is_failing, is_suspect, leans
 from switchback.analysis.candidates.readings import Readings
-from switchback.analysis.inputs.table import DEFAULT_HARM_SHARE
+from switchback.analysis.inputs.table import DEFAULT_HARM_SHARE, harm_base
+from switchback.schedule.experiment import Metric
 from switchback.schedule.screen import FEWEST_ROUNDS, Screen, Step, Why
 
 TRAILING_LEVEL = 0.01
@@ -97,7 +98,7 @@ class _Look:
     def _behind(self, contenders: list[str]) -> dict[str, Gap | None] | None:
         """How far each candidate but the leader is behind it. None if the contenders cannot be compared."""
         metric = self._experiment.primary_metric
-        effects = self._readings.effects(metric, self._turns)
+        effects = self._readings.effects(metric, self._turns, self._experiment.primary_quantile)
         losses = {name: self._loss(effects, metric, name, contenders[0]) for name in contenders}
         if not all(losses.values()):
             return None
@@ -108,9 +109,9 @@ class _Look:
 
     def _harming_guardrails(self) -> Iterator[str]:
         for name, metric in self._experiment.metrics.items():
-            if name != self._experiment.primary_metric:
+            if name != self._experiment.primary_metric or self._experiment.primary_quantile:
                 effects = self._readings.effects(name, self._turns)
-                margin = metric.margin_at(control := effects.level(0)) or DEFAULT_HARM_SHARE * abs(control)
+                margin = metric.margin_at(control := effects.level(0)) or _default_margin(metric, control)
                 for candidate in self._last.running:
                     gap = self._loss(effects, name, candidate, "control")
                     if gap and gap.value - gap.reach(GUARDRAIL_LEVEL) > margin:
@@ -121,6 +122,13 @@ class _Look:
         arms = map(self._readings.names.index, (name, other))
         gap, is_lower = effects.gap(*arms), self._experiment.metrics[metric].better == "lower"
         return gap if is_lower or gap is None else gap._replace(value=-gap.value)
+
+
+def _default_margin(metric: Metric, control: float) -> float:
+    """As in the verdict, a rate of successes is judged by its failures."""
+    whole = 100.0 if control > 1 and (metric.unit == "%" or metric.scale == 100) else 1.0
+    is_rate = metric.rate_unit is not None and whole / 2 < control <= whole
+    return DEFAULT_HARM_SHARE * harm_base(control, whole if is_rate else None)
 
 
 def without_harmful(screen: Screen, harmful: set[str]) -> Step | None:

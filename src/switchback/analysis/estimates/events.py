@@ -6,7 +6,13 @@ values are shares, or all the same, the error is at least that of counting a few
 
 import numpy as np
 
-from switchback.analysis.estimates.quantiles import highest_value, overall_quantile, span, spread
+from switchback.analysis.estimates.quantiles import (
+    highest_value,
+    overall_quantile,
+    size_weighted_mean,
+    span,
+    spread,
+)
 from switchback.analysis.inputs.table import Arms, Flags, Floats, Series, over_slices, ratio
 
 UNSEEN_EVENTS = 3
@@ -21,7 +27,10 @@ NEARLY_ALL = 0.999
 
 
 class Events:
-    """A ratio's events are its numerator's, and its trials are its denominator."""
+    """A ratio's events are its numerator's, and its trials are its denominator.
+
+    Where those are shares, one request's trials may all fail together. So an event is that large.
+    """
 
     def __init__(self, series: Series, counts: Floats, kept: slice, arms: Arms) -> None:
         top, bottom = series.parts or (series, None)
@@ -47,7 +56,15 @@ class Events:
         shares = self.are_whole and self.never_negative and bool((self._sums <= self.trials).all())
         self.are_shares = shares
         alike = alike and not series.metric.gauge
-        if alike:
+        self.at_once = 1.0
+        """The trials that one event can take."""
+        if shares and bottom is not None:
+            requests = (over_slices(bottom.counts, kept) * (counts > 0)).sum()
+            usual = size_weighted_mean(bottom.histograms) if bottom.histograms else 0.0
+            self.at_once = max(usual, float(ratio(self.trials.sum(), requests)), 1.0)
+        if self.at_once > 1:
+            self._size = 1.0
+        elif alike:
             self._size = max(level, widest) or 1.0
         elif shares:
             self._size = max(self._size, 1.0)
@@ -95,10 +112,11 @@ class Events:
 
     def least_error(self, blocks: Flags, axis: int | None = None) -> Floats:
         """Of an effect from these blocks. Along axis 1, it is by cluster."""
-        control, treatment = ((self.trials * blocks * (self._arms == arm)).sum(axis=axis) for arm in (0, 1))
+        trials = self.trials * blocks / self.at_once
+        control, treatment = ((trials * (self._arms == arm)).sum(axis=axis) for arm in (0, 1))
         one = ratio(np.asarray(self._size), np.minimum(control, treatment))
         if not self._are_counted:
             return one
-        events = np.abs(ratio((self._sums * blocks).sum(axis=axis), np.asarray(self._size)))
+        events = np.abs(ratio((self._sums * blocks).sum(axis=axis), np.asarray(self._size * self.at_once)))
         rarer = np.minimum(events, np.abs(control + treatment - events))
         return np.asarray(one * np.sqrt(UNSEEN_EVENTS + rarer.clip(max=MANY_EVENTS)))

@@ -21,6 +21,8 @@ MIXTURE_PAIRS = 6
 """Within 7% of the best boundary from 20 pairs to 1,000, so no edit of the duration has to move it."""
 FINAL_BOUND, INTERIM_BOUND = 0.06, 0.03
 """The chance that a launch's effect lies beyond one end of its bound."""
+EARLY_MARGIN_BOUND = 0.02
+"""The same for all early looks together, where a guardrail states its margin and no holds pace the looks."""
 HELD_BOUND, SHORT_RUN_BOUND, HELD_INTERIM_BOUND = 0.025, 0.002, 0.001
 """The same for the primary metric, if holds give its answer. `lasting` decides most of its early verdicts."""
 MOST_Z = 20.0
@@ -94,6 +96,8 @@ class Look:
     final: bool
     share: float = 1.0
     of_primary: bool = False
+    at_a_margin: bool = False
+    """Its bound clears a guardrail's stated margin, which harm may pass by very little."""
 
     def with_share(self, share: float) -> "Look":
         return replace(self, share=self.share * share)
@@ -132,6 +136,8 @@ class Look:
         elif length:
             error *= min(length / EARLY_RUN, EARLY_RUN / length) ** 2
         half = estimate.half_width(2 * error)
+        if self.at_a_margin and not (self.final or length):
+            half = estimate.sequence_half_width(2 * EARLY_MARGIN_BOUND)
         return Interval(estimate.value, estimate.value - half, estimate.value + half)
 
 

@@ -151,7 +151,10 @@ class Measure:
     def ceiling(self) -> float | None:
         """For a rate of successes that is nearer to all than to none: its value if nothing failed."""
         ceiling = self.events.ceiling
-        return ceiling if ceiling and self.control > ceiling / 2 else None
+        if not ceiling or self.control <= ceiling / 2:
+            return None
+        is_over = self.control - ceiling > max(self._control_estimate.half_width(1e-4), 1e-9)
+        return None if is_over else ceiling
 
     @property
     def harm_margin(self) -> float:

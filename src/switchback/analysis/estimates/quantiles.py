@@ -72,7 +72,7 @@ def quantile_effect(
     values = float(total.sum(axis=1).min())
     if size < MIN_PAIRS or values < fewest_values(q):
         return None
-    whole, without = _quantiles(keys, total, q), _quantiles(keys, total - units, q)
+    whole, without = quantiles_of(keys, total, q), quantiles_of(keys, total - units, q)
 
     def jackknife(value: float, values: Floats) -> Estimate:
         return Estimate(float(value), norm(values - values.mean()) * math.sqrt((size - 1) / size), size - 1)
@@ -84,17 +84,15 @@ def quantile_effect(
     control_error = ControlError(look.reach(control), together, not (keys < 0).any())
     if interval.low is not None and interval.high is not None:
         # The jackknife cannot see a gap between buckets that no single unit moves the quantile across.
-        low, high = _bounds(keys)
-        into = (whole[:, None] - low).clip(0, high - low)
-        inside = np.where(high > low, ratio(into, high - low), whole[:, None] >= low)
+        inside = shares_below(keys, whole)
         ranks = (units * inside).sum(axis=2)
         ranks = (ranks - units.sum(axis=2) * ranks.sum(axis=0) / total.sum(axis=1)) / total.sum(axis=1)
         counting = math.sqrt(min(2 * values * q * (1 - q), _MANY_BEYOND)) / values
         error = max(norm(ranks[:, 1] - ranks[:, 0]), counting)
         # On the scale of odds, so that no reach takes in the last value, which says nothing of the others.
         reach = min(look.reach(Estimate(0.0, error, size - 1)), _GAP_REACH * error) / (q * (1 - q))
-        down = whole - _quantiles(keys, total, max(expit(logit(q) - reach), 1e-12))
-        up = _quantiles(keys, total, expit(logit(q) + reach)) - whole
+        down = whole - quantiles_of(keys, total, max(expit(logit(q) - reach), 1e-12))
+        up = quantiles_of(keys, total, expit(logit(q) + reach)) - whole
         under, over = np.transpose([_hidden(keys, total[arm], whole[arm], step) for arm in (0, 1)])
         if kept_bits < EXACT_BITS:
             under, over = under + whole.clip(min=0) / 2**kept_bits, over - whole.clip(max=0) / 2**kept_bits
@@ -163,7 +161,7 @@ def across_buckets(
 def quantile_by_block(
     histograms: Histograms, q: float, schedule: Schedule, phases: Integers, with_incidents: bool
 ) -> Floats | None:
-    """Of the whole fleet, or half of the difference between its halves."""
+    """Of the whole fleet, or half of the difference between its halves. A block may be a phase by itself."""
     if histograms.blocks is None:
         return None
     keys, by_arm = histograms.keys, histograms.blocks.reshape(-1, 2, len(histograms.keys))
@@ -186,13 +184,13 @@ def _in_phases(keys: Integers, counts: Floats, q: float, phases: Integers, with_
     the gap goes to the blocks that stand out. Spread evenly, it would look like a sharp step at every flip,
     and so like a sure effect. Unless `with_incidents`, each phase's most extreme episode has no part in that.
     """
-    values, sizes = _quantiles(keys, counts, q), counts.sum(axis=1)
-    for phase in np.unique(phases[sizes > 0]):
+    values, sizes = quantiles_of(keys, counts, q), counts.sum(axis=1)
+    for phase in np.flatnonzero(np.bincount(phases[sizes > 0]) > 1):
         blocks = (phases == phase) & (sizes > 0)
         apart = np.abs(values - np.median(values[blocks])) * blocks
         blocks = blocks if with_incidents else blocks & ~_incident(apart, int(blocks.sum()))
         weights = sizes[blocks] / sizes[blocks].sum()
-        gap = _quantiles(keys, counts[blocks].sum(axis=0), q) - weights @ values[blocks]
+        gap = quantiles_of(keys, counts[blocks].sum(axis=0), q) - weights @ values[blocks]
         stands_out = ratio(apart[blocks], np.asarray(apart[blocks].max())) ** 2
         values[blocks] += gap * ratio(stands_out, np.asarray(weights @ stands_out))
     return values
@@ -239,7 +237,17 @@ def spread(histograms: Histograms) -> float:
 def overall_quantile(histograms: Histograms, q: float) -> float:
     """Of both arms' short pairs. 0 if they are empty."""
     total = histograms.short.sum(axis=(0, 1))
-    return float(_quantiles(histograms.keys, total, q)) if total.any() else 0.0
+    return float(quantiles_of(histograms.keys, total, q)) if total.any() else 0.0
+
+
+def size_weighted_mean(histograms: Histograms) -> float:
+    """Of values from zero, each counted as often as it is large. It is up to a bucket too low."""
+    counts = (histograms.short if histograms.blocks is None else histograms.blocks.sum(axis=1)).sum(
+        axis=(0, 1)
+    )
+    sizes = _bounds(histograms.keys)[0].clip(min=0)
+    weights = counts * ratio(sizes, sizes.max(initial=0))
+    return float(ratio(weights, weights.sum()) @ sizes)
 
 
 def span(histograms: Histograms) -> float:
@@ -260,12 +268,19 @@ def rank_shift(histograms: Histograms) -> Estimate | None:
     return from_totals((higher - 0.5) * weights, weights)
 
 
+def shares_below(keys: Integers, values: Floats) -> Floats:
+    """By value and bucket: how much of the bucket lies below it."""
+    low, high = _bounds(keys)
+    into = (values[:, None] - low).clip(0, high - low)
+    return np.where(high > low, ratio(into, high - low), values[:, None] >= low)
+
+
 def _bounds(keys: Integers) -> tuple[Floats, Floats]:
     low, high = bucket_bounds(keys)
     return low, np.where(keys == 0, 0.0, high)
 
 
-def _quantiles(keys: Integers, counts: Floats, q: float) -> Floats:
+def quantiles_of(keys: Integers, counts: Floats, q: float) -> Floats:
     """Along the last axis, taking values to be evenly spread inside a bucket."""
     low, high = _bounds(keys)
     below = counts.cumsum(axis=-1)

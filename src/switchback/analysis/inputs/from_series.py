@@ -62,6 +62,8 @@ def as_made(
                 at_zero, in_doubt = _empty_ticks(own, ticks, panel.absences(table.clusters, blocks))
                 invalid = _invalid(made) + in_doubt[..., KEPT].sum(axis=2)
                 series[rule.metric] = replace(made, counts=made.counts + at_zero, invalid=invalid)
+            else:
+                series[rule.metric] = _by_sources(made, own, ticks)
         elif rule.unmatched and counts.any():
             unmatched = kept_counts(rule.unmatched)
             made = _until_last_match(own, unmatched < counts)
@@ -125,6 +127,18 @@ def _over_time(gauge: Series, ticks: Floats) -> Series:
     excluded = _by_tick(gauge, gauge.excluded, ratio(_excluded(gauge), on_average))
     in_washout = _by_tick(gauge, gauge.washout, ticks[:, : KEPT.start].sum(axis=1), gauge.guard)
     return Series(counts, values * counts, gauge.metric, None, invalid, excluded, in_washout)
+
+
+def _by_sources(made: Series, gauge: Series, ticks: Floats) -> Series:
+    """A mean is over the fleet's series, so a cluster's ticks count for as many as it usually has."""
+    sources = ratio(gauge.counts.sum(axis=(1, 2)), (ticks * (gauge.counts > 0)).sum(axis=(1, 2)))
+    size = ratio(sources * np.count_nonzero(sources), sources.sum())[:, None]
+    size = np.where(size > 0, size, 1.0)
+    excluded, washout = (
+        each and Totals(each.counts * size, each.sums * size) for each in (made.excluded, made.washout)
+    )
+    counts, sums = made.counts * size[..., None], made.sums * size[..., None]
+    return Series(counts, sums, made.metric, None, _invalid(made) * size, excluded, washout)
 
 
 def _by_tick(gauge: Series, rows: Totals | None, ticks: Floats, but: Totals | None = None) -> Totals | None:

@@ -138,6 +138,8 @@ def _metric(
         count=round(float(measure.counts.sum())),
         inferred=measure.table.series[name].inferred,
     )
+    other_look = dataclasses.replace(other_look, at_a_margin=blank.margin is not None)
+    first_look = other_look if measure.guardrails else first_look
     loss = DataLoss(measure) if measure.guardrails else primary
     if order_is_confounded(measure):
         first_look, other_look = first_look.unbounded(), other_look.unbounded()

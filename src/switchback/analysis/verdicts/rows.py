@@ -29,7 +29,7 @@ from switchback.analysis.estimates.quantiles import (
     quantile_effect,
     value_step,
 )
-from switchback.analysis.inputs.table import Flags
+from switchback.analysis.inputs.table import Flags, Integers
 from switchback.analysis.report import SHIPPABLE, Check, Interval, MetricResult
 from switchback.analysis.verdicts.checklist import OF_STATUS, ruled
 from switchback.analysis.verdicts.guardrails import CLEARED
@@ -71,7 +71,7 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
     margin, launch = measure.series.metric.margin_at(control), widened(answer.launch)
     behind = measure.contrast.seen if answer.settled else measure.contrast.block_weights > 0
     counts_events = bool(row.ceiling) or (measure.counts_events and row.name == row.metric)
-    events_in = float(measure.events.trials[behind].sum()) * counts_events
+    events_in = float(measure.events.trials[behind].sum()) / measure.events.at_once * counts_events
     hidden = 0.0 if short.low is None else max(harm(short, row)[1] - harm(plain, row)[1], 0)
     row = replace(
         row,
@@ -276,8 +276,8 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     if counts is not None:
         histograms = histograms.only_in_blocks(counts.sum(axis=0) > 0)
 
-    def answer_from_holds(with_incidents: bool) -> Answer:
-        by_block = quantile_by_block(histograms, q, measure.table.schedule, launch.phases, with_incidents)
+    def answer_from_holds(with_incidents: bool, phases: Integers = launch.phases) -> Answer:
+        by_block = quantile_by_block(histograms, q, measure.table.schedule, phases, with_incidents)
         if by_block is not None and (joined := measure.contrast.complete_from):
             by_block[:joined] += (
                 _before_the_last_join(measure, q, look, found) * launch.fleet.treated[:joined]
@@ -288,6 +288,9 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
     answer = answer_from_holds(with_incidents=False)
     blank = replace(row, control=found.control, control_error=found.control_error)
     row = answered(measure, blank, answer, found.interval)
+    if answer.settled and measure.table.neighbours:
+        by_themselves = answer_from_holds(with_incidents=False, phases=np.arange(len(launch.phases)))
+        row = _in_both(row, answered(measure, blank, by_themselves, found.interval))
     tail = None
     if found.hidden and (edges := measure.series.edges):
         row = replace(row, resolution=found.hidden[row.better == "lower"])
@@ -305,6 +308,17 @@ def quantile_result(measure: Measure, row: MetricResult, q: float, look: Look, t
         row = _allowing_for_incidents(row, whole, look)
     row = _allowing_for_washouts(measure, row, q, of_mean.launch, look)
     return concluded(row, (*trust.checks, *row.checks))
+
+
+def _in_both(row: MetricResult, plain: MetricResult) -> MetricResult:
+    """A neighbour's slow hours may fill the tail of one of our arms, and no term of its own can explain that.
+
+    They cannot do so to the blocks' own quantiles, which give the `plain` row. So a verdict needs both.
+    """
+    launch = hull(row.launch, plain.launch)
+    likeliest, lasting = hull(row.likeliest, plain.likeliest), in_all([row.lasting, plain.lasting])
+    wider = replace(row, launch=launch, long_holds=launch, likeliest=likeliest, lasting=lasting)
+    return wider.showing(hull(row.interval, plain.interval))
 
 
 def _before_the_last_join(measure: Measure, q: float, look: Look, found: QuantileEffect) -> float:

@@ -1,8 +1,9 @@
 """What setting aside the hours of an incident may do to a verdict.
 
 Whoever chooses the hours after seeing them can pick treatment's worst. So a verdict for shipping that only
-the set-aside gives must also stand without twice as many of treatment's best hours. As many would undo the
-shift, but cutting both tails also narrows the interval. `harmful` and `worse` are never cleared.
+the set-aside gives must also stand without twice as many of treatment's best hours, for the primary
+metric and for each guardrail that it cleared. As many would undo the shift, but cutting both tails also
+narrows the interval. `harmful` and `worse` are never cleared.
 """
 
 from collections.abc import Callable, Collection, Iterator
@@ -14,6 +15,7 @@ from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Flags, Floats, Integers, Table
 from switchback.analysis.report import SET_ASIDE, SHIPPABLE, Answer, BothAnswers, MetricResult, Verdict
 from switchback.analysis.verdicts.checklist import PASSED, Case, Finding
+from switchback.analysis.verdicts.guardrails import CLEARED
 from switchback.analysis.verdicts.headline import amount, signed
 from switchback.schedule.versions import ExperimentRecord
 
@@ -46,16 +48,22 @@ def weigh_set_asides(record: ExperimentRecord, judge: Judge) -> Case:
         notes.append(f"Setting hours aside never clears `{found.verdict}`, so that verdict stands.")
     elif without.verdict in SHIPPABLE and whole.verdict != without.verdict:
         chosen = [pairs for each, pairs in spans if not each.is_blind(grid)]
-        mirrored = without
-        if chosen:
-            mirrored = judge(aside | best_pairs(table, without.verdict, without.numbers.metrics[0], chosen))[
-                0
-            ]
-        stands = mirrored.verdict == without.verdict
+        rows = _cleared_by_it(whole, without) if chosen else []
+        mirrors = (judge(aside | best_pairs(table, without.verdict, row, chosen))[0] for row in rows)
+        mirrored = next((each for each in mirrors if each.verdict != without.verdict), without)
+        stands = mirrored is without
         finding = _on_their_word(whole) if stands else _unconfirmed(without, mirrored)
     both = BothAnswers(tuple(sorted(aside)), _answer(whole), _answer(without))
     notes += [SET_ASIDE + each.described(grid) for each, _ in spans]
     return found.with_numbers(set_aside=both).checked(set_aside=replace(finding, notes=tuple(notes)))
+
+
+def _cleared_by_it(whole: Case, without: Case) -> list[MetricResult]:
+    """The primary metric's row, and one for each other metric that stood in the way with every pair."""
+    primary, *guardrails = without.numbers.metrics
+    clear = {row.name for row in whole.numbers.metrics if row.guard in CLEARED}
+    others = {row.metric: row for row in guardrails if row.name not in clear and row.effect is not None}
+    return [primary, *(row for name, row in others.items() if name != primary.metric)]
 
 
 def _on_their_word(whole: Case) -> Finding:
