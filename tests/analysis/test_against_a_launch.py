@@ -1,4 +1,4 @@
-"""Open bugs of the verdict, judged against a launch by brute force. Each passes without its trigger."""
+"""The verdict, judged against a launch by brute force. Each world is tried with its trigger and without."""
 
 import numpy as np
 import pytest
@@ -18,18 +18,11 @@ pytestmark = pytest.mark.filterwarnings("error")
 MS = {"ms": Metric("lower")}
 
 
-class WrongAnswerError(Exception):
-    """Only this is expected, so that a world which has lost its point fails."""
+both_ways = pytest.mark.parametrize("trigger", [False, True], ids=["without", "with"])
 
 
 def expect(is_right, found):
-    if not is_right:
-        raise WrongAnswerError(getattr(found, "headline", found))
-
-
-def open_bug(reason):
-    failing = pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=WrongAnswerError, reason=reason))
-    return pytest.mark.parametrize("trigger", [False, failing], ids=["without", "with"])
+    assert is_right, getattr(found, "headline", found)
 
 
 def record_of(metrics=MS, clusters="a", pairs=50, **changes):
@@ -74,7 +67,7 @@ def test_the_truth_is_of_every_request_and_the_seals_of_those_that_were_served()
 # An hourly job or a burst reverses the answer.
 
 
-@open_bug("The washout's requests are made up from the kept window's.")
+@both_ways
 def test_a_job_in_the_washout_does_not_reverse_a_ratio(trigger):
     def serve(requests):
         in_job = requests.minutes // 3 == 2 if trigger else requests.random.random(len(requests.hours)) < 0.05
@@ -90,7 +83,7 @@ def test_a_job_in_the_washout_does_not_reverse_a_ratio(trigger):
     expect(not ships(found) and found.metrics[0].launch.high > 0, found)
 
 
-@open_bug("A quantile takes the washout's effect from the mean.")
+@both_ways
 def test_a_p99_that_is_harmed_in_the_washout_is_not_cleared(trigger):
     def serve(requests):
         share = 0.125 * (requests.minutes < 12) if trigger else 0.025
@@ -102,7 +95,7 @@ def test_a_p99_that_is_harmed_in_the_washout_is_not_cleared(trigger):
     expect(not ships(found := run.judged()), found)
 
 
-@open_bug("A burst's calm partner gets half of its weight.")
+@both_ways
 def test_harm_in_bursts_counts_for_its_requests(trigger):
     def in_burst(hours):
         return (hours.astype(int) % 7 == 3) if trigger else (hours * 60 % 7 < 1)
@@ -118,7 +111,7 @@ def test_harm_in_bursts_counts_for_its_requests(trigger):
 # The weights are not the fleet's.
 
 
-@open_bug("A cluster counts only for the time since it joined.")
+@both_ways
 def test_a_cluster_that_an_edit_adds_counts_for_its_traffic(trigger):
     record = record_of(clusters="ab")
     if trigger:
@@ -132,7 +125,7 @@ def test_a_cluster_that_an_edit_adds_counts_for_its_traffic(trigger):
     expect(not ships(found := run.judged()), found)
 
 
-@open_bug("Control's level is that of the short pairs' hours.")
+@both_ways
 def test_control_has_the_level_of_all_hours(trigger):
     def serve(requests):
         return {"ms": faster(requests) * (1 + 0.4 * trigger * np.sin(2 * np.pi * requests.hours / 24))}
@@ -145,7 +138,7 @@ def test_control_has_the_level_of_all_hours(trigger):
 # A guardrail is cleared wrongly.
 
 
-@open_bug("Each row of a job counts as a trial of its own.")
+@both_ways
 def test_a_few_large_jobs_with_no_failure_clear_no_small_margin(trigger):
     """One job in twenty fails whole on treatment, and none of the twelve that this run has."""
 
@@ -162,7 +155,7 @@ def test_a_few_large_jobs_with_no_failure_clear_no_small_margin(trigger):
     expect(not ships(found := run.judged()), found)
 
 
-@open_bug("Only the primary metric's best hours are mirrored.")
+@both_ways
 def test_setting_aside_a_guardrails_worst_hours_ships_nothing(trigger):
     record = record_of(MS | {"cpu": Metric("lower", margin=2)}, pairs=30)
     order = arms(record.experiment.design, "a", 0, record.blocks)
@@ -190,7 +183,7 @@ def test_setting_aside_a_guardrails_worst_hours_ships_nothing(trigger):
 # A harmless change is convicted.
 
 
-@open_bug("A level just over 1 passes for a rate of successes, whose default margin is then 0.")
+@both_ways
 def test_a_loss_of_half_a_percent_in_a_level_near_one_is_no_harm(trigger):
     def serve(requests):
         doubles = (25 if trigger else 50) - 5 * requests.treated
@@ -204,7 +197,7 @@ def test_a_loss_of_half_a_percent_in_a_level_near_one_is_no_harm(trigger):
     expect((found := run.judged()).verdict != "harmful", found)
 
 
-@open_bug("A large loss in short blocks convicts, though it is still shrinking when they end.")
+@both_ways
 def test_a_loss_that_fades_after_each_flip_convicts_no_gain(trigger):
     def serve(requests):
         fading = 0.8 * requests.treated * np.exp(-requests.stay_hours / (1.5 if trigger else 0.05))
@@ -228,7 +221,7 @@ def first_dropped(run):
     return next_step(plan.screen, readings, plan.blocks).dropped
 
 
-@open_bug("A small cluster has as much say as a large one.")
+@both_ways
 def test_a_screen_keeps_the_candidate_that_is_best_for_the_fleet(trigger):
     def serve(requests):
         is_niche = requests.cluster == "b" if trigger else requests.random.random(len(requests.hours)) < 0.05
@@ -242,7 +235,7 @@ def test_a_screen_keeps_the_candidate_that_is_best_for_the_fleet(trigger):
     expect("good" not in (dropped := first_dropped(run)), dropped)
 
 
-@open_bug("A rate of successes is given a margin of 1% of itself, and not of its failures.")
+@both_ways
 def test_a_screen_drops_a_candidate_that_harms_a_rate_of_successes(trigger):
     def serve(requests):
         ms, failures = {"control": (20, 10), "sound": (18, 10), "risky": (16, 17)}[requests.arm]
@@ -258,7 +251,7 @@ def test_a_screen_drops_a_candidate_that_harms_a_rate_of_successes(trigger):
 # A warning stands in for a fix.
 
 
-@open_bug("A run that is too short to meet a rare stall ships at its end.")
+@both_ways
 def test_a_short_run_does_not_ship_before_a_rare_stall_could_come(trigger):
     """Treatment stalls for one hour in sixty."""
 
@@ -273,7 +266,7 @@ def test_a_short_run_does_not_ship_before_a_rare_stall_could_come(trigger):
     expect(not ships(found := run.judged()), found)
 
 
-@open_bug("Under `matched` the whole fleet never flips, so nothing tests the user's word.")
+@both_ways
 def test_a_loss_through_something_shared_does_not_ship(trigger):
     """A backend slows every request as the fleet's share on treatment grows."""
     record = record_of(
@@ -294,7 +287,7 @@ def test_a_loss_through_something_shared_does_not_ship(trigger):
     expect(not ships(found := run.judged()), found)
 
 
-@open_bug("A hold counts as ended, though treatment was paused for most of it.")
+@both_ways
 def test_a_pause_that_swallows_the_longest_hold_ships_no_leak(trigger):
     record = record_of(pairs=168, settles_within_us=None)
     longest = max(record.experiment.design.rounds(), key=lambda each: each.hold)
@@ -313,7 +306,7 @@ def test_a_pause_that_swallows_the_longest_hold_ships_no_leak(trigger):
 # Sound runs never ship.
 
 
-@open_bug("An unseen failure is taken to be far larger than the margin that excuses it.")
+@both_ways
 def test_a_ratio_of_successes_with_no_failure_holds_up_no_gain(trigger):
     def serve(requests):
         items = 1.0 * requests.random.integers(1, 21, len(requests.hours))
@@ -325,7 +318,7 @@ def test_a_ratio_of_successes_with_no_failure_holds_up_no_gain(trigger):
     expect(ships(found := run.judged()), found)
 
 
-@open_bug("An effect that differs early in the kept window passes for carry-over, with or without a flip.")
+@both_ways
 def test_an_hourly_job_withholds_no_plain_gain(trigger):
     def serve(requests):
         return {"ms": faster(requests) * (1 + 0.3 * (requests.minutes // 10 == 3 * trigger))}
@@ -335,7 +328,7 @@ def test_an_hourly_job_withholds_no_plain_gain(trigger):
     expect(ships(found := run.judged()), found)
 
 
-@open_bug("The check on the washout looks for a tenfold rise, and ignores the margin.")
+@both_ways
 def test_harm_that_is_well_within_its_margin_withholds_nothing(trigger):
     def serve(requests):
         share = 0.01 * (requests.treated + (not trigger))

@@ -131,7 +131,7 @@ class _Past:
 @click.option(
     "--coin",
     type=click.Choice(get_args(Coin)),
-    help="The coin matched is quicker if the clusters share nothing that the change acts on.",
+    help="With --settles-within, matched is quicker if the clusters share nothing that the change acts on.",
 )
 @click.option(
     "--settles-within",
@@ -397,7 +397,7 @@ def _notes(plan: Plan, shortest: Plan | None, clusters: int) -> list[str]:
     if plan.short_run_only:
         notes.append(
             "This plan finds only the short-run effect, so its verdict would be `undecided`. "
-            "Give --settles-within if you know how soon the change settles, or leave room for long holds."
+            "Give --settles-within if you know how soon the change settles, or run 14 days on `staged`."
         )
     if plan.history_pairs < 50:
         notes.append(

@@ -8,7 +8,7 @@ import numpy as np
 
 from switchback.analysis.checks.absent import LARGE_SHIFT
 from switchback.analysis.checks.stays import stays, unsurvived
-from switchback.analysis.checks.traffic import explaining_shift, traffic_change
+from switchback.analysis.checks.traffic import explaining_shift, traffic_change, traffic_change_with_holds
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Table
 from switchback.analysis.report import Check
@@ -76,8 +76,8 @@ def uncounted_hangs(measure: Measure) -> float | None:
     begun = measure.table.begun
     if begun is None or begun.uncounted.sum() <= LARGE_SHIFT * begun.requests.sum():
         return None
-    change = traffic_change(measure)
-    return min(max(change.half_width(UNCOUNTED_ERROR) - change.value, 0), 1)
+    changes = filter(None, (traffic_change(measure), traffic_change_with_holds(measure)))
+    return min(max(0, *(each.half_width(UNCOUNTED_ERROR) - each.value for each in changes)), 1)
 
 
 def _check_uncounted(measure: Measure) -> Check | None:

@@ -42,7 +42,8 @@ def explain(answer: Answer, row: MetricResult) -> Check | None:
             return Check("launch", "suspect", finding, step)
         step = _SETTLES if table.settles_within_us is None else "Give it more time."
         return Check("launch", "suspect", finding if answer.from_holds else f"{known} {finding}", step)
-    if answer.look.of_primary and verdict_of(row) != "worse" and (too_soon := check_rare_harm(table)):
+    may_ship = answer.look.of_primary and verdict_of(row) != "worse"
+    if may_ship and (too_soon := check_rare_harm(table, answer.biases.launch)):
         return too_soon
     finding = f"Once a full launch has settled, its effect is likely to be {reach}."
     if table.settles_within_us is not None:

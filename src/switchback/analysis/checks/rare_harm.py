@@ -1,57 +1,89 @@
-"""Harm that comes once in days, like a stall, is in no data until it has come, however clear the gain.
+"""Harm that a run has not had the chance to show, however clear its gain.
 
-So no early look favours shipping before day 11. Treatment has then run for about seven days, in which harm
-that comes once in two has come in 97% of runs.
+Unless `settles_within` gives the user's word, nothing favours shipping until all of these hold:
 
-A shorter run that has reached its end cannot wait. Until its first stall, a treatment that stalls has the
-data of a sound one, so the first line says how rare a harm the run could have missed.
+1. The run has lasted 11 days, without its pauses and suspensions. Treatment has then run for about seven, in
+   which harm that comes once in two, like a stall, has come in 97% of runs.
+2. Treatment really ran for most of the longest hold, and for long enough at a stretch to show a leak.
+3. The whole fleet was held on treatment. Two halves on opposite arms cancel harm through anything shared.
 """
 
-from switchback.analysis.inputs.table import ASSUMED_BLOCK_US, Table
+from switchback.analysis.estimates.long_run_effect import LongRunEffect
+from switchback.analysis.estimates.shapes import LATE_HORIZONS
+from switchback.analysis.inputs.table import ASSUMED_BLOCK_US, Floats, Table, ratio
 from switchback.analysis.report import Check
 from switchback.analysis.verdicts.lasting import MAIN_ASKING
-from switchback.schedule.assignment import DEFAULT_HOLD_US
-from switchback.schedule.durations import UNITS_US, format_duration
+from switchback.schedule.assignment import DEFAULT_HOLD_US, Design
+from switchback.schedule.durations import format_duration
 from switchback.wire.stamp import Arm
 
 WAIT_US = MAIN_ASKING * DEFAULT_HOLD_US
+MOST_OF_A_HOLD = 0.75
+_WORD = "If you know that no harm comes late, say how soon the change settles with `settles_within`."
 
-EXPECTED_EVENTS = 3
-"""A run that should expect so many has none once in twenty."""
 
-
-def _left_us(table: Table) -> int:
-    """0 if the user vouches that nothing comes late."""
+def _left_us(table: Table, shares: Floats | None = None) -> int:
+    """0 if the user vouches that nothing comes late. `shares` are the clusters'."""
     if table.settles_within_us is not None:
         return 0
-    return max(WAIT_US - 2 * table.pairs * (table.block_us or ASSUMED_BLOCK_US), 0)
+    lost = 0 if table.suspended is None or shares is None else int(shares @ table.suspended.sum(axis=1))
+    return max(WAIT_US - (2 * table.pairs - lost) * (table.block_us or ASSUMED_BLOCK_US), 0)
 
 
 def pairs_to_wait(table: Table) -> int:
-    """For a run that goes on: until day 11, or its planned end."""
-    pairs = -(-_left_us(table) // (2 * (table.block_us or ASSUMED_BLOCK_US)))
-    return min(pairs, table.planned_pairs - table.pairs) if table.planned_pairs else pairs
+    """For a run that goes on: until day 11."""
+    return -(-_left_us(table) // (2 * (table.block_us or ASSUMED_BLOCK_US)))
 
 
-def too_rare_to_show(table: Table) -> str:
-    """Empty for a run that has waited."""
-    if not _left_us(table):
-        return ""
-    treated = (table.schedule.arms == Arm.TREATMENT) & (True if table.kept is None else table.kept)
-    treated_us = treated.mean(axis=0).sum() * (table.block_us or ASSUMED_BLOCK_US)
-    hours = max(int(treated_us / EXPECTED_EVENTS / UNITS_US["h"]), 1)
-    return f"rare harm, such as a stall, that comes less than once in {hours}h on treatment"
+def can_ship(design: Design) -> bool:
+    """Whether a run on this schedule could keep those rules."""
+    long_enough = design.blocks * design.block_us >= WAIT_US
+    return design.settles_within_us is not None or (long_enough and not design.second_half)
 
 
-def check_rare_harm(table: Table) -> Check | None:
-    """None if the user vouches that nothing comes late, or chose a shorter run and it has reached its end."""
-    left_us = _left_us(table)
-    is_over = not table.running and (table.stage == "planned_end" or not table.halted)
-    if not left_us or is_over:
+def check_rare_harm(table: Table, launch: LongRunEffect) -> Check | None:
+    """None if those rules hold."""
+    if table.settles_within_us is not None:
         return None
-    finding = (
-        "Harm that comes once in days is in no data until it has come. So a verdict for shipping needs "
-        f"{format_duration(WAIT_US)}, which is {format_duration(left_us)} more, or the run's end."
+    if table.schedule.sides is not None:
+        finding = (
+            'Under `coin = "matched"` the whole fleet is never on treatment, so harm through anything that '
+            "the clusters share would not show."
+        )
+        step = "Run a new experiment with the default `coin`, or give your word with `settles_within`."
+        return Check("halves", "suspect", finding, step)
+    shares = ratio(launch.fleet.counts.sum(axis=1), launch.fleet.requests.sum())
+    if left_us := _left_us(table, shares):
+        finding = (
+            "Harm that comes once in days is in no data until it has come. So a verdict for shipping needs "
+            f"{format_duration(WAIT_US)}, which is {format_duration(left_us)} more."
+        )
+        room_us = 2 * ((table.planned_pairs or 0) - table.pairs) * launch.block_us
+        step = f"Run a new experiment of 14 days. {_WORD}"
+        if table.running:
+            step = "Let the experiment run." if room_us >= left_us else "Lengthen its `duration` to 14 days."
+        return Check("rare_harm", "suspect", finding, step)
+    return _check_longest_hold(table, launch, shares)
+
+
+def _check_longest_hold(table: Table, launch: LongRunEffect, shares: Floats) -> Check | None:
+    if table.suspended is None or table.longest_hold_left_us or not (rounds := table.schedule.rounds):
+        return None
+    treated = table.schedule.arms == Arm.TREATMENT
+    planned, ran = (
+        max(float(shares @ each[:, one.blocks].sum(axis=1)) for one in rounds)
+        for each in (treated, treated & ~table.suspended)
     )
-    step = "Let the experiment run." if table.running else "Run a new experiment to its end."
-    return Check("rare_harm", "suspect", finding, step)
+    stay = launch.fleet.longest_stay
+    needed = min(LATE_HORIZONS * launch.horizon, MOST_OF_A_HOLD * planned)
+    if ran == planned or (ran >= MOST_OF_A_HOLD * planned and stay >= needed):
+        return None
+    planned_time, ran_time, stay_time = (
+        format_duration(round(each) * launch.block_us) for each in (planned, ran, stay)
+    )
+    finding = (
+        f"The longest hold was to run treatment for {planned_time}. Pauses or suspensions left {ran_time} of "
+        f"that, and no more than {stay_time} at a stretch, so a slow leak would not have shown."
+    )
+    step = "Run until the next longest hold has ended with no pause, or run a new experiment."
+    return Check("broken_hold", "suspect", finding, step)

@@ -4,14 +4,21 @@ A large fleet shows the smallest shift clearly, and a faster service often does 
 shift fails only if it is large, or if the requests that one arm lacks could explain the whole effect.
 """
 
+import math
+
 import numpy as np
 
 from switchback.analysis.checks.absent import LARGE_SHIFT, bearable_share, harm_of, room_of
+from switchback.analysis.estimates.contrast import row_mean
+from switchback.analysis.estimates.fleet_series import FleetSeries
 from switchback.analysis.estimates.intervals import Estimate
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.estimates.quantiles import rank_shift
+from switchback.analysis.estimates.settling import MIN_DAYS, daily_waves
+from switchback.analysis.estimates.spectrum import SeriesFit
 from switchback.analysis.inputs.table import Floats, Histograms, ratio
 from switchback.analysis.report import Check
+from switchback.schedule.durations import UNITS_US
 from switchback.wire.stamp import Arm
 
 TRAFFIC_ERROR = 0.005
@@ -34,6 +41,18 @@ def traffic_change(measure: Measure) -> Estimate:
     changes = ratio(contrast.plain_differences(requests), contrast.plain_levels(requests))
     without_cycle = changes - contrast.signs * _fall_around_pairs(requests)
     return min(map(contrast.estimate, (changes, without_cycle)), key=lambda each: each.se)
+
+
+def traffic_change_with_holds(measure: Measure) -> Estimate | None:
+    """The same over every block, since hangs may come only late in a hold. None without holds."""
+    schedule, seen = measure.table.schedule, measure.contrast.seen
+    if not (schedule.rounds and (seen & ~schedule.short.repeat(2, axis=1))[:, 2:].any()):
+        return None
+    requests = _requests(measure) * seen
+    usual = row_mean(requests, 1.0 * seen)
+    fleet = FleetSeries(measure.contrast.treated, seen, usual * seen, schedule.sides)
+    load, day = fleet.of(ratio(requests, usual)), UNITS_US["d"] / (measure.table.block_us or math.inf)
+    return SeriesFit(load, [fleet.treated], daily_waves(load, day, MIN_DAYS), [0]).sum_of_slopes([0], [0])
 
 
 def _fall_around_pairs(requests: Floats) -> Floats:

@@ -4,6 +4,7 @@ A crash unconfirms the very cache that crashed, so its errors are excluded. They
 since nobody knows which arm served them, but they can stop a verdict that favours treatment. One incident may
 be an accident, so it must be grave: enough to make the whole of treatment twice as bad. Lesser harm must
 repeat. A cold cache is expected in the washout, so harm there must be tenfold, and in a guardrail.
+None of it counts while it is within a guardrail's margin.
 """
 
 import numpy as np
@@ -65,6 +66,7 @@ class _Harm:
         usual = self._usual()
         return bool(
             usual + treatment >= times * (usual + max(control, 0))
+            and (not measure.guardrails or treatment - max(control, 0) > measure.harm_margin)
             and in_all > CLEAR * measure.effect.se * measure.counts.sum() / 2
         )
 

@@ -89,7 +89,7 @@ class Washouts:
         return float(levels.min(initial=1)), float(levels.max(initial=1))
 
     def across_the_edge(self, late: Floats, early: Floats) -> Estimate | None:
-        """How far the effect moves from late in one kept window to early in the next, with no flip between."""
+        """How far the effect moves from late in one kept window to early in the next, if nothing flips."""
         counts = self._measure.counts
         steps = early[:, 1:] - late[:, :-1]
         return self._by_arm(steps, counts[:, 1:] * self._unflipped, self._contrast.traffic(counts))

@@ -80,6 +80,11 @@ def infer_design(arms: Arms, starts: tuple[int, ...] = (0,)) -> tuple[Schedule, 
                 patterns = _patterns_in_pairs(part, schedule.short, matches, together)
                 schedule = replace(schedule, pattern=_unless_refused(patterns))
             return schedule, blocks
+    if (sides := _halves(arms)) is not None:
+        schedule, blocks = infer_design(_turned(arms, sides), starts)
+        sides = np.broadcast_to(sides, schedule.arms.shape)
+        if schedule.paired:
+            return replace(schedule, arms=_turned(schedule.arms, sides), sides=sides), blocks
     blocks = slice(0, arms.shape[1] // 2 * 2)
     part = arms[:, blocks]
     matches = _matches(part)
@@ -94,6 +99,20 @@ def infer_design(arms: Arms, starts: tuple[int, ...] = (0,)) -> tuple[Schedule, 
         )
         schedule = replace(schedule, pattern=_unless_refused(patterns))
     return schedule, blocks
+
+
+def _halves(arms: Arms) -> Arms | None:
+    """A column of 1 and -1, if the fleet always ran as two halves on opposite arms."""
+    signs = _signs(arms)
+    first = signs[np.abs(signs).sum(axis=1).argmax()]
+    agreement = signs @ first
+    in_halves = (np.abs(agreement) == np.abs(signs) @ np.abs(first)).all() and (agreement < 0).any()
+    return np.where(agreement < 0, -1, 1).astype(np.int8)[:, None] if in_halves else None
+
+
+def _turned(arms: Arms, sides: Arms) -> Arms:
+    """With the second half on its other arm."""
+    return np.where((sides < 0) & (arms != NO_ARM), 1 - arms, arms).astype(np.int8)
 
 
 def _refusal(problem: str) -> InputError:

@@ -12,6 +12,7 @@ from functools import cache
 import msgspec
 import numpy as np
 
+from switchback.analysis.checks.rare_harm import WAIT_US
 from switchback.analysis.estimates.intervals import MIN_PAIRS
 from switchback.analysis.inputs.table import Floats, ratio
 from switchback.analysis.plans.rehearsal import TARGET_POWER, Past, Rehearsal
@@ -27,7 +28,7 @@ BEGUN_SHARE = 0.9
 """Of the traffic. History starts once clusters with so much of it have begun."""
 FIRST_GUESS_PAIRS = 48
 FIRST_GUESS_HORIZONS = 14
-"""Without `settles_within`, the search starts from a run this many times as long as the time to settle."""
+"""With a `settles_within` that needs holds, the search starts from a run so many times as long."""
 CLOSE_ENOUGH = 1.1
 """The search ends when a run that has the power is only this much longer than one that has not."""
 BYTES_PER_MEASUREMENT = 7.3
@@ -155,13 +156,16 @@ class _Planner:
         compressed = question.block_us < UNITS_US["m"] and question.settles_within_us is None
         if not (compressed or self._design(pairs).settles_in_washout):
             horizon_us = question.settles_within_us or DEFAULT_HOLD_US
-            pairs = max(pairs, FIRST_GUESS_HORIZONS * horizon_us // (2 * question.block_us))
+            least_us = FIRST_GUESS_HORIZONS * horizon_us if question.settles_within_us else WAIT_US
+            pairs = max(pairs, -(-least_us // (2 * question.block_us)))
         return min(max(pairs, self._fewest), self.most)
 
     def _search(self) -> int:
         """Each step goes where the error would be right if it fell as the root of the duration."""
         effect, pairs = abs(self._question.effect or 0), self._first_guess
         too_few, enough = self._fewest - 1, math.inf
+        if self._question.settles_within_us is None and not self._rehearsed(pairs).short_run_only:
+            too_few = max(too_few, min(pairs, -(-WAIT_US // (2 * self._question.block_us))) - 1)
         while True:
             detectable = self._rehearsed(pairs).detectable
             too_few, enough = (too_few, pairs) if self.has_power(pairs) else (pairs, enough)

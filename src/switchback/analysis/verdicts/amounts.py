@@ -46,7 +46,10 @@ def most_harm(row: MetricResult) -> str:
     side = 1 if row.better == "lower" else -1
     if (share := row.relative.high if side > 0 else row.relative.low) is None:
         return size_of(row, side * ((row.high if side > 0 else row.low) or 0))
-    percent = 100 * side * share
+    # Control's own error can narrow a share, and the words may not be milder than the end beside them.
+    percent = 100 * max(
+        side * share, side * ((row.high if side > 0 else row.low) or 0) / abs(row.control or math.inf)
+    )
     return f"{percent:,.0f}%" if percent >= 100 else f"{amount(percent, digits=2 if percent < 10 else 3)}%"
 
 

@@ -54,7 +54,6 @@ OF_THE_RUN = (
     "unhealed",
     "shared",
     "untested",
-    "rare_harm",
 )
 OF_THE_METRIC = (
     *("loss", "missing", "exclusion", "contamination", "traffic", "hidden_effect"),

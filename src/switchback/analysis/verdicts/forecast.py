@@ -15,6 +15,8 @@ POWER_Z = 2.9
 """An effect of this many standard errors has an 80% chance of a verdict at the planned end."""
 LAUNCH_POWER_Z = 2.4
 """The same for the bound on a launch."""
+_NOT_FOR_NOISE = ("silenced", "rare_harm", "halves", "broken_hold", "joined")
+"""The checks that more pairs, by themselves, would not settle."""
 _LUCK = 0.84
 """An estimate falls short of the truth by more standard errors than this once in five."""
 
@@ -28,7 +30,7 @@ def needed_pairs(measure: Measure, row: MetricResult) -> int | None:
         return MIN_PAIRS - measure.contrast.pairs
     if row.low is None or row.high is None or decide(row.interval, row) != "undecided":
         return None
-    if any(check.name in ("silenced", "rare_harm") and check.status == "suspect" for check in row.checks):
+    if any(check.name in _NOT_FOR_NOISE and check.status == "suspect" for check in row.checks):
         return None
     distance = max(abs(row.effect), (row.margin or 0) - abs(row.effect))
     outwards = distance > abs(row.effect)

@@ -46,7 +46,7 @@ from switchback.analysis.verdicts.rule import (
 from switchback.wire.stamp import Arm
 
 NEXT_TO_NOTHING = 0.01
-"""Of a block's requests. With more lost, a pair's blocks are scaled to one size, to keep the mix of clusters."""
+"""Of a block's requests. With more lost, a pair's blocks are scaled to one size, to keep their mix."""
 
 
 @dataclass(frozen=True)
@@ -356,12 +356,12 @@ def _allowing_for_washouts(
     )
     wider = _with_room(wider, move)
     finding = (
-        f"Treatment moves the mean of {row.metric} by {shown(extra)} more through its washouts. Those have no "
-        f"histograms, so {row.name} could move by {signed(move)} more."
+        f"Treatment moves the mean of {row.metric} by {shown(extra)} more through its washouts. Those have "
+        f"no histograms, so {row.name} could move by {signed(move)} more."
     )
     if _may_ship(wider, look) or verdict_of(wider) == "worse":
         return replace(wider, checks=(*row.checks, Check("minutes", "passed", finding, bears=True)))
-    step = "Run a new experiment whose washout misses those minutes, as with a block that does not divide an hour."
+    step = "Run a new experiment with a shorter washout, or with a block that keeps to no hour."
     others = (check for check in row.checks if check.name != "launch")
     return replace(wider, checks=(Check("minutes", "suspect", finding, step), *others))
 

@@ -12,7 +12,6 @@ import numpy as np
 from switchback.analysis.checks.absent import LARGE_SHIFT
 from switchback.analysis.checks.blind_spots import has_sources, uncounted_hangs
 from switchback.analysis.checks.by_arm import gap_by_arm
-from switchback.analysis.checks.rare_harm import too_rare_to_show
 from switchback.analysis.checks.traffic import TRAFFIC_ERROR
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Flags, Table, ratio
@@ -50,7 +49,6 @@ def check_unseen(measure: Measure, primary: MetricResult, of_file: bool) -> dict
             *(f"lasting damage, since {harm} and that never healed" for harm in table.unhealed)
         ),
         "untested": could_not_see(*_untested(primary)),
-        "rare_harm": could_not_see(too_rare_to_show(table)),
     }
 
 
