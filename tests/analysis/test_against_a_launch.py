@@ -108,7 +108,74 @@ def test_harm_in_bursts_counts_for_its_requests(trigger):
     expect(not ships(found := run.judged()), found)
 
 
+@pytest.mark.parametrize("factor", [1.05, 0.95])
+def test_a_burst_of_the_denominator_in_the_washout_does_not_reverse_a_cost(factor):
+    """Replicas are paid for by the minute, and most requests come in a burst."""
+
+    def serve(requests):
+        served = np.where(requests.minutes // 5 == 1, 40.0, 1.0)
+        return {"paid": requests.around(10 * factor**requests.treated), "served": served}
+
+    run = Run(steady(serve), record_of({"cost": Metric("lower", ratio=("paid", "served"))}))
+    control, launched = run.truth("cost")
+    row = (found := run.judged()).metrics[0]
+    assert row.control == pytest.approx(control, rel=0.05) and row.low < launched - control < row.high
+    assert found.verdict != ("better" if factor > 1 else "worse")
+
+
+def test_a_gain_in_the_washouts_mean_does_not_move_a_median():
+    def serve(requests):
+        is_slow = (requests.minutes < 30) & (requests.random.random(len(requests.hours)) < 0.1)
+        return {"ms": requests.around(20 * 1.04**requests.treated) + 200 * is_slow * (not requests.treated)}
+
+    run = Run(steady(serve), record_of({"ms": Metric("lower", (0.5,))}, primary="ms.p50"))
+    assert rises(run, "ms", 0.5) > 0.03
+    found = run.judged()
+    assert not ships(found) and found.effect == pytest.approx(0.8, abs=0.1)
+
+
+def test_a_job_in_the_washout_holds_up_no_quantile_that_gains_alike():
+    def serve(requests):
+        return {"ms": faster(requests) * (1 + 4 * (requests.minutes < 5))}
+
+    run = Run(steady(serve), record_of({"ms": Metric("lower", (0.99,), margin_percent=5)}))
+    p99 = (found := run.judged()).metrics[1]
+    assert ships(found) and p99.low < np.diff(run.truth("ms", 0.99))[0] < p99.high
+
+
+def test_harm_in_the_middle_of_the_kept_window_predicts_no_noise():
+    def serve(requests):
+        wander = np.sin(requests.hours * 1.7) + np.sin(requests.hours * 2.9)
+        return {"ms": requests.around(20 + wander + requests.treated * (requests.minutes // 10 == 4), 0.01)}
+
+    run = Run(steady(serve), record_of(pairs=168))
+    found = run.judged()
+    assert not ships(found) and found.low < np.diff(run.truth("ms"))[0] < found.high
+
+
+def test_a_quantile_counts_a_burst_for_its_requests():
+    def serve(requests):
+        in_burst = requests.hours.astype(int) % 7 == 3
+        return {"ms": requests.around(20 + requests.treated * np.where(in_burst, 3, -4))}
+
+    world = World(lambda cluster, hours: 200 + 3000 * (hours.astype(int) % 7 == 3), serve)
+    run = Run(world, record_of({"ms": Metric("lower", (0.5,))}, pairs=168, primary="ms.p50"))
+    assert rises(run, "ms", 0.5) > 0.05
+    assert not ships(run.judged())
+
+
 # The weights are not the fleet's.
+
+
+@pytest.mark.parametrize(("primary", "joins"), [("ms", 130), ("ms", 200), ("ms.p90", 80)])
+def test_a_cluster_that_joins_amid_the_holds_ships_no_loss(primary, joins):
+    record = record_of({"ms": Metric("lower", (0.9,))}, "ab", 168, primary=primary, settles_within_us=None)
+    first = replace(ExperimentRecord.begin(replace(record.experiment, weights={"a": 1.0})), horizon=joins)
+    effects = {"a": -3, "b": 4}
+    world = steady(lambda each: {"ms": each.around(20 + effects[each.cluster] * each.treated)}, 300)
+    run = Run(world, replace(first.extended(record.experiment, 0), horizon=record.blocks))
+    assert rises(run, "ms") > 0.02
+    assert not ships(run.judged())
 
 
 @both_ways
@@ -209,6 +276,18 @@ def test_a_loss_that_fades_after_each_flip_convicts_no_gain(trigger):
         expect((found := run.judged(end_block=end_block)).verdict not in ("worse", "harmful"), found)
 
 
+def test_a_steady_loss_is_convicted_in_the_first_short_pairs():
+    world = steady(lambda requests: {"ms": requests.around(20 * 1.5**requests.treated)})
+    assert Run(world, record_of(pairs=168, settles_within_us=None)).judged(end_block=16).verdict == "worse"
+
+
+def test_a_gain_behind_a_loss_that_fades_ships_after_its_holds():
+    def serve(requests):
+        return {"ms": faster(requests) * (1 + 0.8 * requests.treated * np.exp(-requests.stay_hours / 1.5))}
+
+    assert ships(Run(steady(serve), record_of(pairs=168, settles_within_us=None)).judged())
+
+
 # A screen drops the best candidate, and misses harmed guardrails.
 
 
@@ -246,6 +325,34 @@ def test_a_screen_drops_a_candidate_that_harms_a_rate_of_successes(trigger):
     run = Run(steady(serve, 4000), record_of(metrics, candidates={"risky": {"p": 1}, "sound": {"p": 2}}))
     assert abs(np.diff(run.truth("guard", arm="risky"))[0]) > 0.006
     expect((dropped := first_dropped(run)).keys() == {"risky"}, dropped)
+
+
+@pytest.mark.parametrize("weights", [(95, 5), (85, 5, 5, 5), (40, 30, 20, 10)])
+def test_a_screen_ranks_a_quantile_over_the_fleets_requests(weights):
+    """The last cluster's tail is far out, and too small to reach the fleet's p90."""
+    weights = dict(zip("abcd", map(float, weights), strict=False))
+
+    def serve(requests):
+        in_tail = (requests.cluster == list(weights)[-1]) & (
+            requests.random.random(len(requests.hours)) < 0.2
+        )
+        usual, tail = {"control": (20, 900), "good": (17, 900), "niche": (20, 100)}[requests.arm]
+        return {"ms": requests.around(np.where(in_tail, tail, usual))}
+
+    metrics, candidates = {"ms": Metric("lower", (0.9,))}, {"good": {"p": 1}, "niche": {"p": 2}}
+    record = record_of(metrics, candidates=candidates, weights=weights, primary="ms.p90")
+    run = Run(World(lambda cluster, hours: 60 * weights[cluster], serve), record)
+    assert first_dropped(run).keys() == {"niche"}
+
+
+def test_a_screen_guards_the_mean_of_a_primary_quantile():
+    def serve(requests):
+        ms, tail = {"control": (20, 0), "sound": (18, 0), "risky": (16, 120)}[requests.arm]
+        return {"ms": requests.around(ms) + tail * (requests.random.random(len(requests.hours)) < 0.1)}
+
+    candidates = {"risky": {"p": 1}, "sound": {"p": 2}}
+    record = record_of({"ms": Metric("lower", (0.5,))}, candidates=candidates, primary="ms.p50")
+    assert first_dropped(Run(steady(serve, 20_000), record)) == {"risky": "guardrail"}
 
 
 # A warning stands in for a fix.

@@ -24,9 +24,13 @@ def test_a_short_experiment_gets_the_documented_formula() -> None:
     table = World().table(experiment(5, 12))
     series = table.series["latency_ms"]
     counts, sums = series.counts[:, :, 6:].sum(axis=2), series.sums[:, :, 6:].sum(axis=2)
-    signed = sums / counts * (2 * table.schedule.arms - 1)
+    means = sums / counts
+    halfway = (means[:, 0::2] + means[:, 1::2]) / 2
+    beside = np.pad(halfway, ((0, 0), (1, 1)), "reflect")
+    level = ((beside[:, :-2] + beside[:, 2:]) / 2).repeat(2, axis=1)
+    signed = 2 * counts * (means - level) * (2 * table.schedule.arms - 1)
     weights = counts[:, 0::2] + counts[:, 1::2]
-    totals, sizes = (weights * (signed[:, 0::2] + signed[:, 1::2])).sum(axis=0), weights.sum(axis=0)
+    totals, sizes = (signed[:, 0::2] + signed[:, 1::2]).sum(axis=0), weights.sum(axis=0)
     effect = totals.sum() / sizes.sum()
     half = stats.t.ppf(0.98, 11) * np.sqrt(12 / 11 * ((totals - effect * sizes) ** 2).sum()) / sizes.sum()
 

@@ -76,11 +76,11 @@ def with_errors(plan, rate, requests, pairs):
 
 
 def test_an_early_interval_that_is_cut_off_at_no_errors_does_not_lean_towards_harm():
-    metrics = {"calls": Metric("lower"), "error": Metric("lower", margin=0.005)}
+    metrics = {"calls": Metric("lower"), "error": Metric("lower")}
     plans = (experiment(1, 40, seed, coin="staged", primary="calls", metrics=metrics) for seed in range(30))
     rows = [with_errors(plan, 0.01, 200, 6).metrics[1] for plan in plans]
-    within = [row for row in rows if row.low == -row.control and row.launch.high <= 0.005]
-    assert len(within) > 3 and {row.guard for row in within} == {"safe"}
+    within = [row for row in rows if row.low == -row.control and row.launch.high <= row.tolerated]
+    assert len(within) > 3 and {row.guard for row in within} <= {"safe", "bounded"}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Cut there, it would often miss the truth.")

@@ -1,6 +1,5 @@
 """The newest schedule, and the verdicts that it gives before an interval could."""
 
-import re
 from dataclasses import replace
 from functools import partial
 
@@ -52,9 +51,10 @@ def test_any_part_of_a_long_schedule_is_that_of_the_whole(coin):
     assert all(arms(design, "cache-01", at, 9) == whole[at : at + 9] for at in range(0, design.blocks - 9, 7))
 
 
+@pytest.mark.parametrize("coin", ["staged", "matched"])
 @pytest.mark.parametrize("days", [5, 10, 12, 14, 30])
-def test_a_file_of_the_schedule_is_understood(days):
-    schedule = Schedule.of(newest(days=days).design)
+def test_a_file_of_the_schedule_is_understood(days, coin):
+    schedule = Schedule.of(newest(days=days, coin=coin).design)
     found, _ = infer_design(schedule.arms)
     assert found.paired and (found.arms == schedule.arms).all() and len(found.rounds) == len(schedule.rounds)
 
@@ -74,13 +74,13 @@ def test_neither_a_loss_nor_a_declared_time_to_settle_waits_for_rare_harm():
     assert analyze(declared.first(DAYS[3])).headline.startswith("Ship it.")
 
 
-def test_a_week_ships_at_its_end_and_no_sooner_for_being_halted():
+def test_a_week_ships_neither_at_its_end_nor_for_being_halted():
     week = World(noise=0.1).table(newest(days=7))
     early = week.first(DAYS[5])
     verdicts = [
         analyze(each).verdict for each in (early, replace(early, halted=True, stage="other_end"), week)
     ]
-    assert verdicts == ["undecided", "undecided", "better"]
+    assert verdicts == ["undecided"] * 3
 
 
 @pytest.mark.usefixtures("no_wait")
@@ -127,15 +127,11 @@ def test_a_gain_seldom_passes_before_a_stall_that_comes_once_in_two_days_on_trea
     assert 0 < np.mean(wrong) < 0.1
 
 
-@pytest.mark.parametrize(("days", "hours"), [(3, 12), (7, 28), (14, None)])
-def test_a_run_that_ends_before_day_eleven_says_how_rare_a_stall_it_could_have_missed(days, hours):
-    table = World(effect=-3, noise=0.3).table(newest(days=days))
-    found = analyze(table)
-    told = re.search(r"cannot rule out .*a stall, that comes less than once in (\d+)h", found.headline)
-    assert found.verdict == "better" and bool(told) == bool(hours)
-    if told:
-        missed = np.exp(-table.schedule.arms[0].sum() / 3 / int(told[1]))
-        assert missed < 0.05 and int(told[1]) == pytest.approx(hours, abs=2)
+@pytest.mark.parametrize("days", [3, 7, 10, 14])
+def test_a_run_that_ends_before_day_eleven_does_not_ship(days):
+    found = analyze(World(effect=-3, noise=0.3).table(newest(days=days)))
+    assert found.verdict == ("better" if days > 11 else "undecided")
+    assert ("rare harm" in found.headline) == ("14 days" in " ".join(found.next_steps)) == (days < 11)
 
 
 @pytest.mark.usefixtures("no_wait")
@@ -181,7 +177,7 @@ def test_halves_find_a_gain_that_warms_up_amid_noise_that_the_fleet_shares():
     shared = 30 * lagged(np.random.default_rng(0).normal(size=12 * 1008), 3)
 
     def found(coin):
-        table = World(effect=0).table(newest(40, coin=coin))
+        table = World(effect=0).table(newest(40, coin=coin, settles_within_us=12 * HOUR_US))
         return analyze(adding(table, lambda arms, share: shared - 0.4 * lagged(arms, 2)))
 
     assert found("staged").verdict == "undecided"
@@ -193,7 +189,7 @@ def test_halves_find_a_gain_that_warms_up_amid_noise_that_the_fleet_shares():
 
 @pytest.mark.parametrize(("factor", "verdict"), [(0.8, "better"), (1.08, "worse")])
 def test_halves_measure_a_quantile(factor, verdict):
-    halves = hourly(coin="matched", metrics=P99, primary="latency_ms.p99")
+    halves = hourly(coin="matched", settles_within_us=12 * HOUR_US, metrics=P99, primary="latency_ms.p99")
     found = answer(seals(halves, factor=factor, requests=300), ExperimentRecord.begin(halves))
     row = found.metrics[0]
     assert found.verdict == verdict and row.launch.low < (factor - 1) * row.control < row.launch.high

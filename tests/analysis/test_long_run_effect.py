@@ -65,7 +65,8 @@ def test_the_default_finds_the_harm_behind_a_short_run_gain(world, clusters):
 )
 def test_an_old_schedule_is_not_misled_either(world):
     found = analyze(adding(World().table(plan(coin="matched")), MISLEADING[world]))
-    assert found.metrics[0].short_blocks.high < 0 and found.verdict in ("undecided", "withheld")
+    kept = [each for each in found.metrics[0].slices if not each.washout]
+    assert max(each.high for each in kept) < 0 and found.verdict in ("undecided", "withheld")
 
 
 @pytest.mark.parametrize("world", MISLEADING)

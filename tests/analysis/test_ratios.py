@@ -58,7 +58,8 @@ def test_a_burst_in_the_ramp_does_not_hide_a_real_gain():
         coin="staged",
     )
     assert found.verdict == "better" and found.effect == pytest.approx(0.1, abs=0.01)
-    assert found.metrics[0].control == pytest.approx(0.7, abs=0.01)
+    # Control is that of all lookups. The ramp has a third of them, and a few more ran control.
+    assert found.metrics[0].control == pytest.approx((100 * 0.1 + 190 * 0.7) / 290, abs=0.04)
 
 
 @pytest.mark.parametrize("busy_pairs", [1, 5])

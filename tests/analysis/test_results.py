@@ -141,7 +141,7 @@ def test_clusters_may_join_and_leave() -> None:
     found = answer(*edited(20, replace(PLAN, weights=weights)))
     assert (found.pairs, found.seals.count, found.verdict) == (20, 20 * 4 + 20 * 5, "better")
     assert [each.share for each in found.metrics[0].clusters] == pytest.approx(
-        np.array([1, 2, 2, 1, 2, 1]) / 9
+        np.array([2, 2, 2, 1, 2, 2]) / 11
     )
 
 
@@ -220,7 +220,7 @@ def test_quantiles_follow_the_mean_to_the_long_holds() -> None:
 
 
 def test_an_edit_that_moves_the_holds_loses_only_the_one_in_progress() -> None:
-    first = experiment(16, 64, coin="mixed", settles_within_us=None)
+    first = experiment(16, 64, coin="mixed", settles_within_us=12 * HOUR_US)
     found = answer(*edited(44, replace(first, blocks=200), first))
     assert (found.design, found.verdict) == ("paired_with_holds", "better")
     assert found.metrics[0].long_holds.low < found.effect < found.metrics[0].long_holds.high

@@ -252,7 +252,7 @@ def test_a_guardrail_that_is_removed_in_a_hold_did_not_fall_silent():
 
 
 def test_an_outage_from_control_on_leaves_its_cluster_with_no_hold_on_treatment():
-    plan = structs.replace(PLAN, blocks=72)
+    plan = structs.replace(PLAN, blocks=72, settles_within_us=12 * PLAN.block_us)
     table = World(effect=-3).table(plan)
     arms, hours = table.schedule.arms, HOURS[:72]
     stays = hours - np.maximum.accumulate(np.where(arms == 1, -1, hours), axis=1)

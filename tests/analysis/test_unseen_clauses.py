@@ -86,7 +86,11 @@ def test_a_death_just_before_a_flip_is_counted_as_blocks_has_it_and_told_of():
 @pytest.mark.parametrize("coin", ["matched", "staged"])
 def test_opposite_arms_hide_harm_through_anything_shared(coin, settles_within_us):
     plan = experiment(4, 168, coin=coin, settles_within_us=settles_within_us).newly_laid_out()
-    assert ("clusters share" in told(analyze(World(effect=-3).table(plan)))) == (coin == "matched")
+    found = analyze(World(effect=-3).table(plan))
+    if coin == "matched" and settles_within_us is None:
+        assert found.verdict == "undecided" and "anything shared" in found.headline
+    else:
+        assert ("clusters share" in told(found)) == (coin == "matched")
 
 
 def test_blocks_in_which_nobody_watched_for_deaths():

@@ -91,7 +91,7 @@ def test_an_estimator_that_never_withholds_fails_the_loss_case(monkeypatch: pyte
         return msgspec.structs.replace(results, metrics=(mean,))
 
     monkeypatch.setattr(estimator, "at_end", credulous)
-    monkeypatch.setattr("switchback.analysis.verdicts.rows._stretched", lambda interval, move: interval)
+    monkeypatch.setattr("switchback.analysis.verdicts.rows.stretched", lambda interval, move: interval)
     assert loss.case(4, 0.05, 1.0).figures(range(20))[0].value < 0.2
 
 

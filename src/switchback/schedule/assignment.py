@@ -44,6 +44,8 @@ MIN_STRETCH_BLOCKS = 24
 MIN_OPENING_BLOCKS = 18
 """The same before the staged coin's first round. It is enough to prove a large regression."""
 DEFAULT_HOLD_US = 12 * 3600 * 1_000_000
+SHORTEST_RUN_US = 22 * DEFAULT_HOLD_US
+"""Without `settles_within`, a shorter run may not have met rare harm, and so does not ship."""
 SHORTEST_HOLD_BLOCKS = 4
 MIN_HOLD_BLOCKS = 8
 """A default hold any shorter would see little that the blocks do not."""
@@ -278,6 +280,12 @@ class Design(msgspec.Struct, frozen=True, dict=True):
     @property
     def _default_settles(self) -> int:
         return _whole_pairs(DEFAULT_HOLD_US, self.block_us)
+
+    @property
+    def may_ship(self) -> bool:
+        """Without the user's word, that takes time for rare harm to come, and a fleet that flips as one."""
+        in_full = self.blocks * self.block_us >= SHORTEST_RUN_US and not self.second_half
+        return self.settles_within_us is not None or in_full
 
     @property
     def settles_in_washout(self) -> bool:

@@ -202,6 +202,12 @@ def _notes(experiment: Experiment, duration_us: int) -> list[str]:
             f"{format_duration(runs_us)} and ends at {format_instant(experiment.end_us)}. "
             f"For one more pair, use {format_duration(runs_us + 2 * experiment.block_us)}."
         )
+    design = experiment.newly_laid_out().design
+    if design.hold_blocks and not design.may_ship:
+        notes.append(
+            "Without `settles_within`, only a run of 11 days or more, on a coin that flips the whole fleet, "
+            "can get a verdict for shipping. This one can only find a loss."
+        )
     return [*notes, *(note for each in experiment.metrics.items() for note in shares.notes(*each))]
 
 

@@ -44,7 +44,7 @@ def check_slices(measure: Measure, washouts: Washouts) -> Tested:
     # An effect that keeps to the clock moves back before the next kept window, and carry-over does not.
     back = washouts.across_the_edge(measure.values + edges.late, measure.values + edges.early)
     if back and back.value * drift.value < 0 and abs(back.value) > back.half_width(CLOCK_ERROR):
-        drift = drift.plus(back)
+        drift = drift.plus(back.times(min(-drift.value / back.value, 1)))
     drift = drift.at_least(measure.contrast.rounding(measure.values))
     finding = (
         "Carry-over seems to outlast the washout: the effect moved after it, by "

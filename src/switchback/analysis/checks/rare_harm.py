@@ -12,12 +12,11 @@ from switchback.analysis.estimates.long_run_effect import LongRunEffect
 from switchback.analysis.estimates.shapes import LATE_HORIZONS
 from switchback.analysis.inputs.table import ASSUMED_BLOCK_US, Floats, Table, ratio
 from switchback.analysis.report import Check
-from switchback.analysis.verdicts.lasting import MAIN_ASKING
-from switchback.schedule.assignment import DEFAULT_HOLD_US, Design
+from switchback.schedule.assignment import SHORTEST_RUN_US
 from switchback.schedule.durations import format_duration
 from switchback.wire.stamp import Arm
 
-WAIT_US = MAIN_ASKING * DEFAULT_HOLD_US
+WAIT_US = SHORTEST_RUN_US
 MOST_OF_A_HOLD = 0.75
 _WORD = "If you know that no harm comes late, say how soon the change settles with `settles_within`."
 
@@ -33,12 +32,6 @@ def _left_us(table: Table, shares: Floats | None = None) -> int:
 def pairs_to_wait(table: Table) -> int:
     """For a run that goes on: until day 11."""
     return -(-_left_us(table) // (2 * (table.block_us or ASSUMED_BLOCK_US)))
-
-
-def can_ship(design: Design) -> bool:
-    """Whether a run on this schedule could keep those rules."""
-    long_enough = design.blocks * design.block_us >= WAIT_US
-    return design.settles_within_us is not None or (long_enough and not design.second_half)
 
 
 def check_rare_harm(table: Table, launch: LongRunEffect) -> Check | None:

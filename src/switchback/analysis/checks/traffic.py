@@ -113,7 +113,7 @@ def _single_values(measure: Measure) -> Histograms | None:
 
 def explaining_shift(measure: Measure, ahead: Arm, errors: float) -> float:
     """The least share of absent requests that could explain the verdict, less so many standard errors."""
-    metric, effect, control = measure.series.metric, abs(measure.effect.value), abs(measure.control)
+    metric, effect, control = measure.series.metric, abs(measure.effect.value), abs(measure.short_control)
     harm = control * (ABSENT_HARM if metric.better == "lower" else 1)
     inside_margin = (metric.margin_at(control) or 0) - effect
     if ahead == Arm.TREATMENT and harm_of(measure) > 0 and inside_margin > 0:

@@ -15,7 +15,7 @@ from switchback.analysis.estimates.intervals import Look
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Floats, Series, Table, ratio
 from switchback.analysis.report import Breakdown, ControlError, Interval, LabelEffect, LabelValue
-from switchback.analysis.verdicts.rows import short_quantile
+from switchback.analysis.verdicts.quantile_rows import short_quantile
 from switchback.analysis.verdicts.verdict import order_is_confounded
 
 MIX_TOLERANCE = 0.01

@@ -113,7 +113,7 @@ class Contrast:
     def weights_for(self, counts: Floats) -> Floats:
         """By cell, for requests that are counted by cluster and block. They add up to 1."""
         weights = (counts[:, 0::2] + counts[:, 1::2] if self.schedule.paired else counts) * self.used
-        used, joined = self.used.any(axis=0), self.schedule.joined // (1 + self.schedule.paired)
+        used, joined = np.asarray(self.used.any(axis=0)), self.schedule.joined // (1 + self.schedule.paired)
         since = np.append(used[::-1].cumsum()[::-1], 0)[joined]
         scale = np.minimum(
             ratio(self.traffic(counts), weights.sum(axis=1)), ratio(MAX_SCALE * len(used), since)

@@ -138,7 +138,7 @@ class LongRunEffect:
             if measure.clear_of_zero
             else 0.0
         )
-        return minutes.less(float(np.clip(minutes.value, *sorted((0.0, in_proportion)))))
+        return minutes.less(sorted((0.0, minutes.value, in_proportion))[1])
 
     @cached_property
     def fleet(self) -> FleetSeries:

@@ -118,12 +118,17 @@ class Measure:
 
     @cached_property
     def control(self) -> float:
-        """In kept windows, over the same hours as the effect."""
+        """In kept windows, over all hours, as a launch's effect is."""
         contrast = self.contrast
         if not (parts := self.series.parts):
             return contrast.level(self.values, 0)
         top, bottom = (contrast.level(ratio(over_slices(p.sums, self.kept), self.counts), 0) for p in parts)
         return top / bottom if bottom else contrast.mean(self._control_cells)
+
+    @property
+    def short_control(self) -> float:
+        """Over the same hours as `effect`."""
+        return self._control_estimate.value
 
     @cached_property
     def _control_estimate(self) -> Estimate:

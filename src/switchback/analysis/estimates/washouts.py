@@ -20,7 +20,7 @@ from switchback.analysis.inputs.table import Floats, over_slices, ratio
 GROUPED_WASHOUTS = 6
 """So many in a row count as one in the error, since neighbours share a kept window and an hour."""
 CLEAR_STEP, LEAST_STEP = 4, 0.01
-"""Control has another level in washouts if that shows by so many standard errors, and by this share."""
+"""Washouts have another level if that shows by so many standard errors, and by this share."""
 
 
 class Washouts:
@@ -96,13 +96,10 @@ class Washouts:
 
     @cached_property
     def _stands_apart(self) -> bool:
-        measure, weights = self._measure, self.weights * (1 - self._treated)
-        steps = self._steps(measure.values, self._in_washout(measure.series.sums))
-        # A washout may differ just by coming from other clusters.
-        steps = steps + self._contrast.by_cluster(self._contrast.levels(measure.values))
-        steps = steps - self._contrast.mean(self._contrast.levels(measure.values))
-        parts = self._parts(weights, self._traffic)
-        if not (found := _summed(parts, steps, steps - row_mean(steps, weights))):
+        measure, on = self._measure, self.weights * self._treated
+        steps = self._against_the_fleet(measure.values, self._in_washout(measure.series.sums))
+        usual = np.where(self._treated, row_mean(steps, on), row_mean(steps, self.weights - on))
+        if not (found := _summed(self._parts(self.weights, self._traffic), steps, steps - usual)):
             return False
         least = max(CLEAR_STEP * found.se, measure.least_error, LEAST_STEP * abs(measure.control))
         return abs(found.value) > least and abs(found.z) > CLEAR_STEP
@@ -137,8 +134,13 @@ class Washouts:
         in_kept = contrast.level(kept, arm) if in_kept is None else in_kept
         if not weights.any():
             return in_kept
-        in_washout = float((self._parts(weights, self._traffic) * washout[:, 1:]).sum())
-        return (1 - self.share) * in_kept + self.share * in_washout
+        steps = self._against_the_fleet(kept, washout)
+        return in_kept + self.share * float((self._parts(weights, self._traffic) * steps).sum())
+
+    def _against_the_fleet(self, kept: Floats, washout: Floats) -> Floats:
+        """The steps, each with its cluster's level over the fleet's, since washouts may have another mix."""
+        levels = self._contrast.levels(kept)
+        return self._steps(kept, washout) + self._contrast.by_cluster(levels) - self._contrast.mean(levels)
 
     def _in_washout(self, sums: Floats) -> Floats:
         return ratio(over_slices(sums, self._slices), self._counts)

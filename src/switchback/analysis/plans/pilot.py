@@ -10,7 +10,7 @@ from switchback.analysis.estimates.measure import TOLERANCE, Measure
 from switchback.analysis.inputs.table import Floats, Table, ratio
 from switchback.analysis.report import MetricResult
 from switchback.analysis.verdicts.decision import analyze
-from switchback.analysis.verdicts.rows import short_quantile
+from switchback.analysis.verdicts.quantile_rows import short_quantile
 from switchback.errors import InputError
 
 MAX_BLOCK_GROWTH = 3

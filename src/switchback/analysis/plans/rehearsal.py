@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from scipy.special import chdtri
 
 from switchback.analysis.checks.data_loss import DataLoss
-from switchback.analysis.checks.rare_harm import can_ship
 from switchback.analysis.estimates.intervals import MIN_PAIRS
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Floats, Integers, Schedule, Series, Table, ratio
@@ -134,7 +133,7 @@ class Past:
         if not np.isfinite(ends).any():
             raise InputError("The history has too many gaps to plan from. Give history with fewer of them.")
         by_holds = confirmed >= RUNS / 2 and not design.settles_in_washout
-        short_run_only = confirmed < RUNS / 2 or not can_ship(planned)
+        short_run_only = confirmed < RUNS / 2 or not planned.may_ship
         scales = self._misjudgements(planned.hold_blocks if by_holds else 0) * math.sqrt(
             blocks / planned.blocks
         )

@@ -15,13 +15,13 @@ from switchback.analysis.verdicts.forecast import needed_pairs, remedy_for, wait
 from switchback.analysis.verdicts.guardrails import as_guardrail, conclude
 from switchback.analysis.verdicts.losses import unless_explained
 from switchback.analysis.verdicts.margins import without_false_margins
+from switchback.analysis.verdicts.quantile_rows import quantile_result
 from switchback.analysis.verdicts.rows import (
     Trust,
     allowing_for_loss,
     check_silenced_tail,
     concluded,
     guardrail_allowing_for_loss,
-    quantile_result,
 )
 from switchback.analysis.verdicts.rule import verdict_of
 from switchback.analysis.verdicts.unseen import check_unseen
