@@ -3,8 +3,7 @@
 1. A washout that follows no flip is as settled as the kept window after it. Only those are compared.
 2. The effect over whole blocks is one sum over both windows, in which each cluster and hour of each window
    counts for its own requests.
-3. A ratio's is that of numerator less R times denominator, over treatment's denominator, where R is control's
-   ratio over whole blocks. That is exactly the difference between the arms' ratios.
+3. A ratio is that of whole blocks' sums. So its values are centred on those, as `ratios` describes.
 """
 
 import math
@@ -16,6 +15,7 @@ from switchback.analysis.estimates.contrast import row_mean
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Estimate, norm
 from switchback.analysis.estimates.measure import Measure
 from switchback.analysis.inputs.table import Floats, over_slices, ratio
+from switchback.ledger.values import MAX_MAGNITUDE
 
 GROUPED_WASHOUTS = 6
 """So many in a row count as one in the error, since neighbours share a kept window and an hour."""
@@ -73,7 +73,7 @@ class Washouts:
             return measure.control
         if not measure.series.parts:
             return self._level(measure.values, self._in_washout(measure.series.sums), 0, measure.control)
-        return self._centre[0]
+        return self._centres[0][0] if self._centres else measure.control
 
     @cached_property
     def levels(self) -> tuple[float, float]:
@@ -108,10 +108,13 @@ class Washouts:
     def _values(self) -> tuple[Floats, Floats]:
         """For each request of the kept window, and of the washout."""
         measure = self._measure
-        if not (measure.series.parts and all(np.isfinite(self._centre)) and self._centre[1]):
+        if not self._centres:
             return measure.values, self._in_washout(measure.series.sums)
-        (centre, size), (top, bottom) = self._centre, self._ratio_parts
-        return (top[0] - centre * bottom[0]) / size, (top[1] - centre * bottom[1]) / size
+        centre, size = np.moveaxis(np.array(self._centres)[1 * (self._contrast.treated > 0)], 2, 0)
+        kept, washout = (
+            centre + (top - centre * bottom) / size for top, bottom in zip(*self._ratio_parts, strict=True)
+        )
+        return kept, washout
 
     @cached_property
     def _ratio_parts(self) -> list[tuple[Floats, Floats]]:
@@ -122,11 +125,12 @@ class Washouts:
         ]
 
     @cached_property
-    def _centre(self) -> tuple[float, float]:
-        """Control's ratio, and treatment's denominator for each request."""
-        top, bottom = self._ratio_parts
-        below = self._level(*bottom, 0)
-        return self._level(*top, 0) / below if below else self._measure.control, self._level(*bottom, 1)
+    def _centres(self) -> list[tuple[float, float]]:
+        """By arm: its ratio, and its denominator for each request. Empty unless both have a denominator."""
+        sums = [[self._level(*part, arm) for part in self._ratio_parts] for arm in (0, 1)]
+        if not all(each and abs(each[1]) > max(abs(each[0]), 1) / MAX_MAGNITUDE for each in sums):
+            return []
+        return [(top / bottom, bottom) for top, bottom in sums]
 
     def _level(self, kept: Floats, washout: Floats, arm: int, in_kept: float | None = None) -> float:
         """An arm's mean over whole blocks."""
