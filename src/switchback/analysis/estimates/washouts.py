@@ -73,7 +73,8 @@ class Washouts:
             return measure.control
         if not measure.series.parts:
             return self._level(measure.values, self._in_washout(measure.series.sums), 0, measure.control)
-        return self._centres[0][0] if self._centres else measure.control
+        top, bottom = (self._level(*part, 0, self._contrast.level(part[0], 0)) for part in self._ratio_parts)
+        return top / bottom if bottom else measure.control
 
     @cached_property
     def levels(self) -> tuple[float, float]:
@@ -127,15 +128,22 @@ class Washouts:
     @cached_property
     def _centres(self) -> list[tuple[float, float]]:
         """By arm: its ratio, and its denominator for each request. Empty unless both have a denominator."""
-        sums = [[self._level(*part, arm) for part in self._ratio_parts] for arm in (0, 1)]
+        # Only the blocks and the weights that give the effect can give its centre.
+        weights = (self._contrast.block_weights * (self._contrast.treated == arm) for arm in (0, 1))
+        sums = [
+            [
+                self._level(*part, arm, float(ratio((own * part[0]).sum(), own.sum())))
+                for part in self._ratio_parts
+            ]
+            for arm, own in enumerate(weights)
+        ]
         if not all(each and abs(each[1]) > max(abs(each[0]), 1) / MAX_MAGNITUDE for each in sums):
             return []
         return [(top / bottom, bottom) for top, bottom in sums]
 
-    def _level(self, kept: Floats, washout: Floats, arm: int, in_kept: float | None = None) -> float:
-        """An arm's mean over whole blocks."""
-        contrast, weights = self._contrast, self.weights * (self._treated == arm)
-        in_kept = contrast.level(kept, arm) if in_kept is None else in_kept
+    def _level(self, kept: Floats, washout: Floats, arm: int, in_kept: float) -> float:
+        """An arm's mean over whole blocks, from that `in_kept` windows."""
+        weights = self.weights * (self._treated == arm)
         if not weights.any():
             return in_kept
         steps = self._against_the_fleet(kept, washout)
