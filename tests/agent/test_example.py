@@ -2,7 +2,7 @@ import json
 import subprocess
 import sys
 from collections import Counter, defaultdict
-from itertools import product
+from itertools import compress, product
 from pathlib import Path
 
 import numpy as np
@@ -63,18 +63,26 @@ def recounted_effects(export):
     """On hits and on latency, for each choice of the pairs that may be left out."""
     seals = {seal["block"]: seal for seal in table(export / "sealed/eviction@cache-01.parquet")}
     counted, doubtful = counted_searches(export, seals)
-    differences, choices = [], []
-    for pair in ({block, block + 1} for block in counted if block % 2 == 0 and block + 1 in counted):
-        means = {
-            seals[block]["arm"]: np.mean(
-                [(each["hits"] / LOOKUPS, 1000 * each["took_s"]) for each in counted[block]], 0
-            )
+    pairs, choices = [], []
+    for pair in ({block, block + 1} for block in sorted(counted) if block % 2 == 0 and block + 1 in counted):
+        values = {
+            seals[block]["arm"]: [(each["hits"] / LOOKUPS, 1000 * each["took_s"]) for each in counted[block]]
             for block in pair
         }
-        differences.append(means["treatment"] - means["control"])
-        weight = sum(len(counted[block]) for block in pair)
-        choices.append((weight, 0) if pair & doubtful else (weight,))
-    return [np.average(differences, 0, weights).tolist() for weights in product(*choices) if any(weights)]
+        pairs.append((np.array(values["control"]), np.array(values["treatment"])))
+        choices.append((True, False) if pair & doubtful else (True,))
+    return [effect_of([*compress(pairs, taken)]) for taken in product(*choices) if any(taken)]
+
+
+def effect_of(pairs):
+    """By the manual's formula."""
+    halfway = np.array([(control.mean(0) + treatment.mean(0)) / 2 for control, treatment in pairs])
+    beside = np.pad(halfway, ((1, 1), (0, 0)), "reflect")
+    totals = [
+        2 * ((treatment - level).sum(0) - (control - level).sum(0))
+        for (control, treatment), level in zip(pairs, (beside[:-2] + beside[2:]) / 2, strict=True)
+    ]
+    return (np.sum(totals, 0) / sum(len(block) for pair in pairs for block in pair)).tolist()
 
 
 def test_lru_against_lfu_agrees_with_the_service_s_answers_and_with_servers_that_never_flip(tmp_path):

@@ -17,7 +17,8 @@ from scipy.special import stdtrit
 Floats = NDArray[np.float64]
 
 MOST_MEMORY = 0.95
-WRONG_SAY = 0.01
+MOST_WEIGHT = 2 / 3
+WRONG_SAY = 0.05
 """Of all clusters' say. So much may go to other clusters than their traffic gives it to."""
 _TINY = 1e-9
 
@@ -130,15 +131,17 @@ class Effects:
 
 def _beside_levels_of_turns(shares: Floats) -> Floats | None:
     """The weights that give each cluster its share of the say, which is w(1 - w). None if there are none."""
-    weights = shares
-    for _ in range(20):
+
+    def wrong_say(weights: Floats) -> float:
         says = weights * (1 - weights)
-        if not says.sum() or weights.max() > 2 / 3:
-            return None
-        if np.abs(says / says.sum() - shares).sum() / 2 <= WRONG_SAY:
-            return weights
-        weights = shares / (1 - weights) / (shares / (1 - weights)).sum()
-    return None
+        return float(np.abs(says / says.sum() - shares).sum() / 2) if says.sum() else 1.0
+
+    tried = [shares]
+    while len(tried) < 20 and tried[-1].max() <= MOST_WEIGHT:
+        tried.append((raised := shares / (1 - tried[-1])) / raised.sum())
+    # The first that is close keeps the most precision.
+    usable = (each for limit in (WRONG_SAY / 5, WRONG_SAY) for each in tried if wrong_say(each) <= limit)
+    return next(usable, None)
 
 
 def _inverted(products: Floats) -> tuple[Floats, Floats]:
