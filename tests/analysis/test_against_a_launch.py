@@ -1,17 +1,26 @@
 """The verdict, judged against a launch by brute force. Each world is tried with its trigger and without."""
 
+from dataclasses import replace as replace_fields
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from switchback.analysis.candidates.readings import Readings
 from switchback.analysis.candidates.rule import next_step
+from switchback.analysis.checks.blind_spots import uncounted_hangs
+from switchback.analysis.estimates.measure import Measure
+from switchback.analysis.estimates.shapes import stays
+from switchback.analysis.inputs.table import Begun
+from switchback.analysis.report import Interval, MetricResult
+from switchback.analysis.verdicts.amounts import most_harm
 from switchback.schedule.assignment import arms
 from switchback.schedule.candidates import opened
 from switchback.schedule.experiment import Metric
 from switchback.schedule.pauses import Pause
 from switchback.schedule.versions import ExperimentRecord, SetAside
-from tests.analysis.worlds import experiment
+from tests.analysis.worlds import World as SmoothWorld
+from tests.analysis.worlds import experiment, keeping
 from verification.calibration.oracle import HOUR_US, Run, World
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -21,8 +30,18 @@ MS = {"ms": Metric("lower")}
 both_ways = pytest.mark.parametrize("trigger", [False, True], ids=["without", "with"])
 
 
+class WrongAnswerError(Exception):
+    """Only this is expected of an open bug, so that a world which has lost its point fails."""
+
+
 def expect(is_right, found):
-    assert is_right, getattr(found, "headline", found)
+    if not is_right:
+        raise WrongAnswerError(getattr(found, "headline", found))
+
+
+def open_bug(reason):
+    failing = pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=WrongAnswerError, reason=reason))
+    return pytest.mark.parametrize("trigger", [False, failing], ids=["without", "with"])
 
 
 def record_of(metrics=MS, clusters="a", pairs=50, **changes):
@@ -247,6 +266,52 @@ def test_setting_aside_a_guardrails_worst_hours_ships_nothing(trigger):
     expect(not ships(found := run.judged()), found)
 
 
+def test_looks_at_every_pair_seldom_clear_a_margin_that_harm_just_passes():
+    metrics = MS | {"cpu": Metric("lower", margin=1)}
+
+    def serve(requests):
+        return {"ms": faster(requests), "cpu": requests.around(100, 0.1) + 1.05 * requests.treated}
+
+    runs = (Run(steady(serve, 300), record_of(metrics, pairs=40, seed=seed), seed) for seed in range(30))
+    assert sum(any(map(ships, run.looks(range(12, 80, 6)))) for run in runs) <= 1
+
+
+def test_the_bound_on_hangs_covers_those_that_come_late_in_holds():
+    table = SmoothWorld(effect=-3).table(record_of(pairs=168, settles_within_us=None).experiment)
+    hung = 0.2 * (stays(table.schedule.arms) > 12)
+    table = replace_fields(keeping(table, 1 - hung), begun=Begun(0 * hung, 0 * hung, 1 + 0 * hung))
+    assert uncounted_hangs(Measure(table, "ms")) > 0.9 * hung.sum() / table.schedule.arms.sum()
+
+
+def test_a_worst_case_in_percent_is_no_milder_than_its_own_end():
+    row = MetricResult(metric="hit", statistic="mean", better="higher", control=0.54, low=-0.0946, high=0.3)
+    assert most_harm(replace(row, relative=Interval(0.2, -0.13, 1.17))) == "17.5%"
+
+
+@open_bug("Seals have no histograms of washouts.")
+def test_a_p99_that_is_harmed_in_the_washout_at_the_same_mean_is_not_cleared(trigger):
+    def serve(requests):
+        is_spread = requests.treated & ((requests.minutes < 30) | (not trigger))
+        is_slow = requests.random.random(len(requests.hours)) < 0.05
+        return {"ms": faster(requests) + is_spread * 40 * (is_slow - 0.05)}
+
+    run = Run(steady(serve), record_of({"ms": Metric("lower", (0.99,), margin_percent=5)}))
+    assert rises(run, "ms", 0.99) > 1
+    expect(not ships(found := run.judged()), found)
+
+
+@open_bug("A cluster that an edit removed counts for the time that it ran.")
+def test_the_gain_of_a_cluster_that_has_left_ships_no_loss(trigger):
+    record = record_of()
+    if trigger:
+        record = replace(record_of(clusters="ab"), horizon=60).extended(record.experiment, 59 * HOUR_US)
+    effects = {"a": 1, "b": -7}
+    world = steady(lambda each: {"ms": each.around(20 + effects[each.cluster] * each.treated)})
+    run = Run(world, replace(record, horizon=record.blocks))
+    assert rises(run, "ms") > 0.04
+    expect(not ships(found := run.judged()), found)
+
+
 # A harmless change is convicted.
 
 
@@ -274,6 +339,24 @@ def test_a_loss_that_fades_after_each_flip_convicts_no_gain(trigger):
     assert rises(run, "ms") == pytest.approx(-0.15)
     for end_block in 12, 14, 16, 24, run.record.blocks:
         expect((found := run.judged(end_block=end_block)).verdict not in ("worse", "harmful"), found)
+
+
+@pytest.mark.parametrize("seed", [2, 9, 26])
+def test_a_neighbours_tail_convicts_no_change_that_does_nothing(seed):
+    """These seeds put the neighbour's holds on treatment with ours."""
+    fields = {"pairs": 168, "seed": seed, "settles_within_us": 12 * HOUR_US}
+    ours, other = (
+        record_of({"ms": Metric("lower", (0.99,))}, name=each, **fields) for each in ("x", "other")
+    )
+    its_stay = stays(np.array([*arms(other.experiment.design, "a", 0, other.blocks)]))
+
+    def serve(requests):
+        is_slow = (its_stay[requests.hours.astype(int)] > 4) & (
+            requests.random.random(len(requests.hours)) < 0.03
+        )
+        return {"ms": requests.around(20, 0.1) * (1 + 2 * is_slow)}
+
+    assert Run(steady(serve, 1000), ours).judged(other).verdict in ("undecided", "withheld")
 
 
 def test_a_steady_loss_is_convicted_in_the_first_short_pairs():
@@ -411,6 +494,21 @@ def test_a_pause_that_swallows_the_longest_hold_ships_no_leak(trigger):
 
 
 # Sound runs never ship.
+
+
+@open_bug("Numbers need six short pairs, and those cover few hours of the day.")
+def test_a_guardrail_that_is_recorded_only_at_night_holds_up_no_gain(trigger):
+    def serve(requests):
+        in_job = (
+            (requests.hours - 13) % 24 < 2 if trigger else requests.random.random(len(requests.hours)) < 0.1
+        )
+        return {"ms": faster(requests), "job": np.where(in_job, requests.around(100), np.nan)}
+
+    metrics = MS | {"job": Metric("lower", margin_percent=10)}
+    expect(
+        ships(found := Run(steady(serve), record_of(metrics, pairs=168, settles_within_us=None)).judged()),
+        found,
+    )
 
 
 @both_ways

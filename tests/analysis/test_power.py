@@ -62,3 +62,9 @@ def test_four_times_the_duration_finds_half_the_effect():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a leak that a restart ended.")
 def test_an_incident_of_some_hours_late_in_a_hold_leaves_a_gain_standing():
     assert analyze(adding(GAIN, lambda arms, share: 3 * leaking(45, 53))).verdict == "better"
+
+
+def test_a_plan_with_no_word_on_settling_advises_no_run_that_could_not_ship():
+    question = planning.Question(HOUR_US, HOUR_US // 2, 5.0)
+    found = planning.plan(*history_of(0), HOUR_US // 12, question)
+    assert found.duration_us == 11 * 24 * HOUR_US and not found.short_run_only

@@ -38,6 +38,11 @@ def test_a_cluster_that_never_matched_a_ratio_s_selector_clears_no_guardrail(lac
     assert (found.verdict, first in found.headline) == ("withheld" if lacks else "better", lacks)
 
 
+def test_a_mean_of_gauges_counts_each_cluster_for_its_series():
+    found, _ = answer(MEMORY, lambda is_first, _: {"ms": 100, "guard": 38 if is_first else 2})
+    assert [each.share for each in found.metrics[1].clusters] == pytest.approx([0.95, 0.05])
+
+
 def marked_in(blocks):
     return answer(ERRORS, lambda *_: {"ms": 100, "guard": 100}, lambda seal: seal.plan.block in blocks)[0]
 

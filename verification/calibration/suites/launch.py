@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from switchback.schedule.assignment import Coin
+from switchback.schedule.assignment import DEFAULT_HOLD_US, Coin
 from switchback.schedule.experiment import DEFAULT_COIN, MINUTE_US, Experiment
 from verification.calibration import changes, estimator, layout, noise
 from verification.calibration.changes import Change
@@ -299,7 +299,11 @@ CASES = [
     sound("1%-gain", _gain(1, settles_within_us=_TWO_MINUTES_US), 0.8),
     *(sound("1%-gain", _gain(1, noise=kind), 0.55, False) for kind in NOISES),
     sound("2%-gain-busy", _gain(2, outages=True, busy=True), 0.85, hours=24 * DAYS),
-    sound("warming-1%-gain", Setting(partial(changes.warming_gain, 0.01), coin="matched"), 0.9),
+    sound(
+        "warming-1%-gain",
+        Setting(partial(changes.warming_gain, 0.01), coin="matched", settles_within_us=DEFAULT_HOLD_US),
+        0.9,
+    ),
     *(sound(f"{size}%-gain", _gain(size, coin="mixed"), 0.55, False) for size in (1, 2)),
     *(sound(f"{size}%-gain", _gain(size, **fleet), 0.85, False) for size in (1, 2) for fleet in _FLEETS[1:]),
     *(sound("steered", Setting(changes.steered_gain, 40, each, steered=True), 0.85) for each in _LENGTHS),

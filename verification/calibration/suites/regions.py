@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from switchback.schedule.assignment import DEFAULT_HOLD_US
 from verification.calibration import changes, estimator, layout, noise
 from verification.calibration.harness import Case, Figure, new_seed, share
 from verification.calibration.scoring import Answer, withheld
@@ -18,7 +19,15 @@ EVACUATION_HOURS = (4, 24)
 
 
 def _trial(gain: float, random: np.random.Generator) -> Answer:
-    experiment = layout.experiment(CLUSTERS, LENGTHS, DAYS, new_seed(random), ("latency_ms",), coin="matched")
+    experiment = layout.experiment(
+        CLUSTERS,
+        LENGTHS,
+        DAYS,
+        new_seed(random),
+        ("latency_ms",),
+        coin="matched",
+        settles_within_us=DEFAULT_HOLD_US,
+    )
     sizes = np.sort(random.lognormal(0, 0.7, CLUSTERS))[::-1]
     experiment = replace(experiment, weights=dict(zip(experiment.weights, sizes / sizes.sum(), strict=True)))
     arms, shape = layout.scheduled_arms(experiment), layout.by_minute(experiment)

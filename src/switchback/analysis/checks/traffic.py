@@ -5,6 +5,7 @@ shift fails only if it is large, or if the requests that one arm lacks could exp
 """
 
 import math
+from dataclasses import replace
 
 import numpy as np
 
@@ -46,13 +47,19 @@ def traffic_change(measure: Measure) -> Estimate:
 def traffic_change_with_holds(measure: Measure) -> Estimate | None:
     """The same over every block, since hangs may come only late in a hold. None without holds."""
     schedule, seen = measure.table.schedule, measure.contrast.seen
-    if not (schedule.rounds and (seen & ~schedule.short.repeat(2, axis=1))[:, 2:].any()):
+    short = schedule.short.repeat(2, axis=1)
+    if not (schedule.rounds and (seen & ~short)[:, 2:].any()):
         return None
     requests = _requests(measure) * seen
     usual = row_mean(requests, 1.0 * seen)
-    fleet = FleetSeries(measure.contrast.treated, seen, usual * seen, schedule.sides)
+    fleet = FleetSeries(measure.contrast.treated, short, usual * seen, schedule.sides)
     load, day = fleet.of(ratio(requests, usual)), UNITS_US["d"] / (measure.table.block_us or math.inf)
-    return SeriesFit(load, [fleet.treated], daily_waves(load, day, MIN_DAYS), [0]).sum_of_slopes([0], [0])
+    waves = daily_waves(load, day, MIN_DAYS)
+    fit = SeriesFit(load, [fleet.treated, fleet.arm_in_short_pairs], waves, [0, 1])
+    # That fit rests on the flips, so it gives only the error. Here every block counts alike.
+    plain = np.linalg.lstsq(np.stack([fleet.treated, np.ones(len(load)), *waves], axis=1), load)[0][0]
+    found = fit.sum_of_slopes([0, 1], [0])
+    return found and replace(found, value=float(plain))
 
 
 def _fall_around_pairs(requests: Floats) -> Floats:
