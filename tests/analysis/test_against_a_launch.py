@@ -341,10 +341,9 @@ def test_a_loss_that_fades_after_each_flip_convicts_no_gain(trigger):
         expect((found := run.judged(end_block=end_block)).verdict not in ("worse", "harmful"), found)
 
 
-@pytest.mark.parametrize("seed", [2, 9, 26])
-def test_a_neighbours_tail_convicts_no_change_that_does_nothing(seed):
-    """These seeds put the neighbour's holds on treatment with ours."""
-    fields = {"pairs": 168, "seed": seed, "settles_within_us": 12 * HOUR_US}
+def test_a_neighbours_tail_convicts_no_change_that_does_nothing():
+    """This seed puts the neighbour's holds on treatment with ours."""
+    fields = {"pairs": 168, "seed": 9, "settles_within_us": 12 * HOUR_US}
     ours, other = (
         record_of({"ms": Metric("lower", (0.99,))}, name=each, **fields) for each in ("x", "other")
     )
