@@ -363,9 +363,12 @@ def test_a_steady_loss_is_convicted_in_the_first_short_pairs():
     assert Run(world, record_of(pairs=168, settles_within_us=None)).judged(end_block=16).verdict == "worse"
 
 
-def test_a_gain_behind_a_loss_that_fades_ships_after_its_holds():
+@pytest.mark.parametrize(
+    "cost", [lambda hours: np.exp(-hours / 1.5), lambda hours: hours < 2.5], ids=["slowly", "at once"]
+)
+def test_a_gain_behind_a_loss_that_fades_ships_after_its_holds(cost):
     def serve(requests):
-        return {"ms": faster(requests) * (1 + 0.8 * requests.treated * np.exp(-requests.stay_hours / 1.5))}
+        return {"ms": faster(requests) * (1 + 0.8 * requests.treated * cost(requests.stay_hours))}
 
     assert ships(Run(steady(serve), record_of(pairs=168, settles_within_us=None)).judged())
 

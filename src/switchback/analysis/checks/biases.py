@@ -20,7 +20,7 @@ DECLARED_ERROR = 0.005
 BEYOND_CHANCE = 2e-4
 """A bias that is clear even at this level was not picked by chance."""
 FADING_ERROR = 0.025
-"""One-sided. While holds are to come, a false sign that a loss fades only puts its verdict off."""
+"""One-sided. In a run with holds, a false sign that a loss fades only leaves its verdict to them."""
 OBJECTION_ERROR = 0.05
 SIGN_REACH = 3
 """A sign of carry-over is measured with one lag, so slower carry-over may be this many times as large."""
@@ -49,8 +49,10 @@ class Biases:
             carry_over.check_previous_arm(measure),
         ]
         quick = [self._unless_by_chance(*each) for each in self._quick]
-        error = FADING_ERROR if self.table.holds_to_come else BEYOND_CHANCE / 2
-        self.fades = carry_over.is_fading(measure, self._quick[0].sign, error)
+        error = FADING_ERROR if self.table.holds_to_come or self.settled else BEYOND_CHANCE / 2
+        moved = self.settled.moved.value if self.settled and self.settled.moved else 0.0
+        recovers = moved * (1 if measure.series.metric.better == "higher" else -1) > 0
+        self.fades = recovers or carry_over.is_fading(measure, self._quick[0].sign, error)
         """A loss in the short blocks may be a flip's own cost, which a launch pays once."""
         self.drifts = any(check.status == "failed" for check in quick)
         (shared, self.shared), (minutes, self.minutes) = self._shared(), self._minutes()

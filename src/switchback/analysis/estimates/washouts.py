@@ -47,7 +47,8 @@ class Washouts:
     @cached_property
     def steps(self) -> Floats:
         """Each washout, less the kept windows on either side of it."""
-        return self._steps(*self._values)
+        kept, washout = self._values
+        return self._steps(self._size * kept, washout)
 
     @cached_property
     def step(self) -> Estimate | None:
@@ -57,7 +58,8 @@ class Washouts:
     def added(self, step: Estimate) -> Estimate:
         """What washouts with this `step` add to the effect in kept windows."""
         measure, contrast = self._measure, self._contrast
-        cells, own = contrast.differences(self._values[0]), contrast.differences(measure.values)
+        cells = contrast.differences(self._values[0]) * (1 - self.share + self.share * self._size)
+        own = contrast.differences(measure.values)
         weights = (1 - self.share) * contrast.weights + self.share * self._cells
         whole, kept = contrast.scatter(cells, weights).sum(axis=0), contrast.scatter(own).sum(axis=0)
         # It is added to the kept windows' effect as if independent, so it must cover what they share.
@@ -116,6 +118,14 @@ class Washouts:
             centre + (top - centre * bottom) / size for top, bottom in zip(*self._ratio_parts, strict=True)
         )
         return kept, washout
+
+    @cached_property
+    def _size(self) -> float:
+        """A ratio's denominator in washouts, over that in kept windows. A step compares like with like."""
+        if not self._centres:
+            return 1.0
+        kept, washout = (float((self.weights * np.abs(each[:, 1:])).sum()) for each in self._ratio_parts[1])
+        return washout / kept if kept else 1.0
 
     @cached_property
     def _ratio_parts(self) -> list[tuple[Floats, Floats]]:

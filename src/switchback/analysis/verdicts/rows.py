@@ -96,7 +96,7 @@ def _if_the_loss_fades(row: MetricResult, has_settled: bool) -> MetricResult:
         return stretched(interval, max(harm(interval, row)[0], 0) * (-1 if row.better == "lower" else 1))
 
     row = replace(row, short_blocks=to_zero(row.short_blocks))
-    if has_settled and row.basis == "long_holds":
+    if has_settled:
         return row
     return replace(row, likeliest=to_zero(row.likeliest)).showing(to_zero(row.interval))
 
