@@ -269,6 +269,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [The direct effect on the first day, and the longest hold first](sooner-verdicts.md)
 - [The order of holds stays that of 0.8.0](order-of-holds.md)
 - [A launch by brute force](brute-force-oracle.md)
+- [One quantity](one-quantity.md)
 - [Why sound runs are still withheld](withholding-less.md)
 - [The servers' fixed costs, and one key for each owner](fixed-costs.md)
 - [Groups that share nothing](groups.md)

@@ -16,6 +16,6 @@ We did not extend the older worlds, which draw each slice's sum directly, since 
 | A gain is withheld | **8.4%** | 3.2% | 2.4% | At most 5% |
 | The interval holds the truth | 94% | **77%** | **83%** | 94% |
 
-`tests/analysis/test_against_a_launch.py` has 17 open bugs as expected failures. Each first checks its own truth, and passes without its trigger.
+[One quantity](one-quantity.md) mended that. The drawn worlds have since gained slow noise, a cost of each flip, a neighbour and daily looks.
 
-**Not built.** The drawn worlds have no carry-over, slow noise, neighbours, suspensions or screens, and no daily looks. The oracle can seal carry-over, pauses, edits and a screen's first step. It makes no series, so it cannot show a gauge.
+**Not built.** The drawn worlds have no suspensions or screens, and are never read as files. The oracle can seal a screen's first step. It makes no series, so it cannot show a gauge.

@@ -160,6 +160,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A guardrail cleared without the values that could harm it](guardrail-cleared-without-its-values.md)
 - [A guardrail was cleared without the blocks that treatment silenced](guardrail-ignored-silenced-blocks.md)
 - [A harmed or doubted guardrail did not stand in the way](guardrail-skipped.md)
+- [Guardrails were cleared wrongly](guardrails-were-cleared-wrongly.md)
 - [Half an emoji got 400 for a whole record call](half-an-emoji-refuses-a-call.md)
 - [After a restore, `halt` exited with 0 while the fleet ran treatment](halt-after-a-restore.md)
 - [A confirmed halt was named again while its successor changed the same setting](halt-blamed-for-its-successor.md)
@@ -185,6 +186,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A cut link, a low disk or a dead node blinded the harm watch](harm-watch-blind.md)
 - [A server that could not reach S3 stayed the harm watch](harm-watch-without-s3.md)
 - [With no quorum, nothing stopped harm before the lease ended](harm-without-a-quorum.md)
+- [Harmless changes were convicted](harmless-changes-were-convicted.md)
 - [Harmless experiments were halted for good as harmful](harmless-halted-as-harmful.md)
 - [The headline did not tell of a suspension](headline-ignored-a-suspension.md)
 - [Open: clones delay a cluster that is catching up, one after another](held-back-clones-delay-seals.md)
@@ -197,6 +199,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [While a home was down, nothing expired anywhere](home-that-is-down-stops-expiry.md)
 - [The chart's hook hung after the servers' token was rotated](hook-hangs-after-token-rotation.md)
 - [The chart's hook overlooked a free etcd seat](hook-overlooks-a-free-seat.md)
+- [An hourly job or a burst reversed the answer](hourly-job-reversed-the-answer.md)
 - [Errors that hovered at a limit were halted at the start](hover-at-the-start-halted.md)
 - [A hung target was not named, and a dead one went on counting in gauges](hung-and-dead-targets.md)
 - [A hung `--read` outlived its killed agent](hung-read-outlives-its-agent.md)
@@ -428,6 +431,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A test of scaling replayed three blocks' steps in one](scaling-test-caught-up-in-one-block.md)
 - [A scenario blamed its nodes for a jump of the wall clock](scenarios-judged-by-the-wall-clock.md)
 - [A scrape stayed at a name's old address](scrape-stays-at-an-old-address.md)
+- [A screen's estimate was not the fleet's](screens-were-not-the-fleets.md)
 - [The SDK made an app lose what it had written to its own files](sdk-loses-the-apps-files.md)
 - [Seals lack a node that was born in a cut, or a cut-off clone, and name nobody](seals-lack-unknown-nodes.md)
 - [Harm that only seals show needs 16 blocks for a halt](seals-need-sixteen-blocks.md)
@@ -464,6 +468,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [The SDK missed broken responses, and dropped some numbers and labels](small-losses-in-the-sdk.md)
 - [A smaller cache evicted 73% of its keys without `may_evict`](smaller-cache-evicts-most-keys.md)
 - [Four ways in which a sound run was halted for good](sound-runs-halted-for-good.md)
+- [Some sound runs could never ship](sound-runs-never-shipped.md)
 - [The stricter harm watch suspends two kinds of sound run](sound-runs-suspended-by-the-stricter-watch.md)
 - [Samples after a hole, deploys and Ruby passed for faults](sound-sources-pass-for-faults.md)
 - [Deltas in a split export were answered with 200 and dropped](split-deltas-dropped.md)
@@ -529,6 +534,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [`wait` overlooked packs that had been put back](wait-overlooks-packs-put-back.md)
 - [`wait` passed while the last copies were on servers that were meant to go](wait-passes-after-a-refused-removal.md)
 - [`wait` timed out on servers that were starved of CPU](wait-starves-on-busy-servers.md)
+- [Three warnings stood in for fixes](warnings-stood-in-for-fixes.md)
 - [What a ratio's upper series counted in the washout was included in the kept window](washout-leaks-into-ratio.md)
 - [A takeover, a drained region and a negative level in the harm watch](watch-and-moved-traffic.md)
 - [A watch that keeps restarting lifted no suspension, and found no harm](watch-keeps-restarting.md)
@@ -536,6 +542,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A killed agent's watchdog fought the agent that stayed](watchdog-fights-the-next-agent.md)
 - [A watchdog's restore is taken for a rollback by hand, and the reverse](watchdog-restore-taken-for-a-rollback.md)
 - [A webhook that was down could miss the latest verdict](webhook-drops-the-latest-verdict.md)
+- [The weights were not the fleet's](weights-were-not-the-fleets.md)
 - [A withdrawal over 64 MiB stopped its shard for good](withdrawal-too-large.md)
 - [A loss of 70% ran on while its verdict was withheld](withheld-loss-ran-on.md)
 - [A death counts twice after a close on an exception](witness-doubles-a-death.md)

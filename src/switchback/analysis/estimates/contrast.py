@@ -116,7 +116,7 @@ class Contrast:
         used, joined = np.asarray(self.used.any(axis=0)), self.schedule.joined // (1 + self.schedule.paired)
         since = np.append(used[::-1].cumsum()[::-1], 0)[joined]
         scale = np.minimum(
-            ratio(self.traffic(counts), weights.sum(axis=1)), ratio(MAX_SCALE * len(used), since)
+            ratio(self.traffic(counts), weights.sum(axis=1)), MAX_SCALE * len(used) / since.clip(min=1)
         )
         weights = weights * scale[:, None]
         return ratio(weights, np.asarray(weights.sum()))
