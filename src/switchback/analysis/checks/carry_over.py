@@ -9,11 +9,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from switchback.analysis.estimates.contrast import mean_of_others
+from switchback.analysis.estimates.contrast import Edges, mean_of_others
 from switchback.analysis.estimates.intervals import Estimate
 from switchback.analysis.estimates.measure import TOLERANCE, Measure
 from switchback.analysis.estimates.washouts import Washouts
-from switchback.analysis.inputs.table import NO_ARM
+from switchback.analysis.inputs.table import NO_ARM, Floats
 from switchback.analysis.report import Check
 from switchback.analysis.verdicts.headline import amount, signed
 
@@ -40,11 +40,7 @@ def check_slices(measure: Measure, washouts: Washouts) -> Tested:
     if not (edges := measure.edges):
         finding = "With one slice after the washout, carry-over inside a block went untested."
         return Tested(Check("carry_over", "untested", finding))
-    drift = measure.contrast.compare(edges.late - edges.early)
-    # An effect that keeps to the clock moves back before the next kept window, and carry-over does not.
-    back = washouts.across_the_edge(measure.values + edges.late, measure.values + edges.early)
-    if back and back.value * drift.value < 0 and abs(back.value) > back.half_width(CLOCK_ERROR):
-        drift = drift.plus(back.times(min(-drift.value / back.value, 1)))
+    drift = _without_the_clock(measure, edges, washouts)
     drift = drift.at_least(measure.contrast.rounding(measure.values))
     finding = (
         "Carry-over seems to outlast the washout: the effect moved after it, by "
@@ -56,6 +52,32 @@ def check_slices(measure: Measure, washouts: Washouts) -> Tested:
     if largest(drift) < measure.tolerance:
         finding = "The effect has settled by the end of the washout."
     return Tested(Check("carry_over", "passed", finding), drift)
+
+
+def _without_the_clock(measure: Measure, edges: Edges, washouts: Washouts) -> Estimate:
+    """The effect's move inside a kept window, less what comes in every block, as with an hourly job.
+
+    Quick carry-over moves only after a flip, and slow carry-over goes on from one block to the next.
+    """
+    contrast, early, late = measure.contrast, measure.values + edges.early, measure.values + edges.late
+    drift = contrast.compare(edges.late - edges.early)
+    if contrast.schedule.paired and (slow := washouts.across_the_edge(late, late)):
+        cells = contrast.differences(edges.late - edges.early)
+        # Three blocks in four follow a flip, and a pair has one or two of them.
+        quick = contrast.estimate(3 * _flipped(measure)[:, 0::2] * (cells - contrast.by_cluster(cells)))
+        if largest(quick) + largest(slow) < abs(drift.value) / 2:
+            return quick.plus(slow)
+    back = washouts.across_the_edge(late, early)
+    if back and back.value * drift.value < 0 and abs(back.value) > back.half_width(CLOCK_ERROR):
+        return drift.plus(back.times(min(-drift.value / back.value, 1)))
+    return drift
+
+
+def _flipped(measure: Measure) -> Floats:
+    """By cluster and block: 1 if it follows a flip, -1 if it does not, and 0 if nothing came before."""
+    arms = measure.table.schedule.arms
+    before = np.pad(arms[:, :-1], ((0, 0), (1, 0)), constant_values=NO_ARM)
+    return np.where(before == NO_ARM, 0.0, np.where(before == arms, -1.0, 1.0))
 
 
 def is_fading(measure: Measure, drift: Estimate | None, error: float) -> bool:
@@ -71,9 +93,7 @@ def is_fading(measure: Measure, drift: Estimate | None, error: float) -> bool:
 
 
 def check_previous_arm(measure: Measure) -> Tested:
-    contrast, arms = measure.contrast, measure.table.schedule.arms
-    before = np.pad(arms[:, :-1], ((0, 0), (1, 0)), constant_values=NO_ARM)
-    flipped = np.where(before == NO_ARM, 0.0, np.where(before == arms, -1.0, 1.0))
+    contrast, flipped = measure.contrast, _flipped(measure)
     differences = contrast.differences(measure.values)
     if contrast.schedule.paired:
         # Not the adjusted cells: they hold the block before, and so the carry-over that is being looked for.

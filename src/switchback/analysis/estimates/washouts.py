@@ -91,10 +91,10 @@ class Washouts:
         levels = (sums[counts > 0] / counts[counts > 0] / self._measure.control).clip(min=0)
         return float(levels.min(initial=1)), float(levels.max(initial=1))
 
-    def across_the_edge(self, late: Floats, early: Floats) -> Estimate | None:
-        """How far the effect moves from late in one kept window to early in the next, if nothing flips."""
+    def across_the_edge(self, before: Floats, after: Floats) -> Estimate | None:
+        """How far the effect moves from `before` in one block to `after` in the next, if nothing flips."""
         counts = self._measure.counts
-        steps = early[:, 1:] - late[:, :-1]
+        steps = after[:, 1:] - before[:, :-1]
         return self._by_arm(steps, counts[:, 1:] * self._unflipped, self._contrast.traffic(counts))
 
     @cached_property
