@@ -90,15 +90,21 @@ def answered(measure: Measure, row: MetricResult, answer: Answer, short: Interva
 
 
 def _if_the_loss_fades(row: MetricResult, has_settled: bool) -> MetricResult:
-    """Short blocks then prove no loss. Only holds can."""
+    """Short blocks then prove no more of a loss than the holds do."""
+    of_holds = row.likeliest if row.basis == "long_holds" else row.launch
+    proved = max(harm(of_holds, row)[0], 0) if has_settled else 0.0
 
-    def to_zero(interval: Interval) -> Interval:
-        return stretched(interval, max(harm(interval, row)[0], 0) * (-1 if row.better == "lower" else 1))
+    def no_surer(interval: Interval) -> Interval:
+        return stretched(
+            interval, max(harm(interval, row)[0] - proved, 0) * (-1 if row.better == "lower" else 1)
+        )
 
-    row = replace(row, short_blocks=to_zero(row.short_blocks))
-    if has_settled:
-        return row
-    return replace(row, likeliest=to_zero(row.likeliest)).showing(to_zero(row.interval))
+    row = replace(row, short_blocks=no_surer(row.short_blocks))
+    return (
+        row
+        if has_settled
+        else replace(row, likeliest=no_surer(row.likeliest)).showing(no_surer(row.interval))
+    )
 
 
 def launch_checks(measure: Measure, row: MetricResult, answer: Answer, short: Interval) -> list[Check]:
