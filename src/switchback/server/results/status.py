@@ -4,6 +4,8 @@ import shlex
 from collections.abc import Iterator, Sequence
 from typing import get_args
 
+from msgspec.structs import replace
+
 from switchback.api.blocks import WaitingBlock
 from switchback.api.status import Concern, ExperimentStatus, Status
 from switchback.ledger.targets import CacheTrouble
@@ -88,6 +90,11 @@ def status_of(
             *of_blindness(watch_healths, records, now_us),
         ]
     attention = [*concerns.of_servers(servers), *from_seals, *problems, *of_nodes, *notes]
+    if not scope.is_whole:  # The page links to these, and a team cannot open what it shares.
+        attention = [
+            replace(each, experiments=[name for name in each.experiments if name in catalog.records])
+            for each in attention
+        ]
     return Status(
         servers=servers,
         now_us=now_us,
