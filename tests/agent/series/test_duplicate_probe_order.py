@@ -40,10 +40,10 @@ async def test_a_worker_that_is_read_during_another_s_duplicate_probe_has_its_ow
     for url in counts:
         duplicate_targets.add(url, ())
         read(url)
-    await scraper.Scraper._hold_duplicate_probe(own, None, "a", 1)
+    await scraper.Scraper._hold_duplicate_probe(own, "a", 1)
     assert duplicate_targets.of("b") == {"a"}
     changes = iter([False, False, False, True])
     read("a")
     for url in counts:
-        await scraper.Scraper._hold_duplicate_probe(own, None, url, 1)
+        await scraper.Scraper._hold_duplicate_probe(own, url, 1)
     assert not duplicate_targets.of("b")
