@@ -15,12 +15,13 @@ from switchback.server import feed_writer
 from switchback.server.door import listener, read_queue, rounds
 from switchback.server.door.door import Door
 from switchback.server.door.listener import Listener
+from switchback.server.door.tls_transport import NodeProtocol, TlsTransport
 from switchback.server.feed_messages import Probe
 from switchback.server.placement.briefing import Admissions, Briefing
 from switchback.server.placement.health import Contact
 from switchback.wire.calling import Caller
-from switchback.wire.frames import FROM_SERVER, FrameReader
-from switchback.wire.messages import Ping
+from switchback.wire.frames import FROM_SERVER, FrameReader, encode_frame
+from switchback.wire.messages import Ping, Send
 from tests.server.test_rounds import Conversation, linux_only
 from verification.simulation.clocks import true_us
 from verification.simulation.loop import simulated
@@ -168,3 +169,50 @@ async def test_a_door_that_cannot_accept_is_crowded_only_while_somebody_calls(po
 async def test_a_door_that_is_behind_with_its_reading_says_that_any_node_may_be_waiting(port):
     port._queue._behind_from_us = port._queue._clock.monotonic_us() - 2 * SECOND_US
     assert port.is_crowded() and port.waiting_tags() is None
+
+
+@pytest.mark.parametrize(
+    ("pieces", "refused"),
+    [
+        ([("ping first", 5)], False),
+        ([("ping first", 3)], True),
+        ([("ping begun", 5), ("ended", 0)], False),
+        ([("ping", 5), ("first", 0)], True),
+        ([("begun", 5), ("ended second", 0)], True),
+    ],
+)
+def test_a_deadline_holds_for_when_a_batch_began_to_arrive_and_not_for_when_it_is_read(pieces, refused):
+    """Each piece is a record, with its age in seconds. The deadline was 4 s ago."""
+    talk = Conversation()
+    talk.connection.finish = (refusals := []).append
+    frame = encode_frame(Send(b"rows", deadline_us=talk.now_us - 4 * SECOND_US))
+    known = {"ping": encode_frame(Ping(0)), "begun": frame[:9], "ended": frame[9:]}
+    for names, age_s in pieces:
+        talk.connection.age_us = age_s * SECOND_US
+        talk.connection.data_received(b"".join(known.get(name, frame) for name in names.split()))
+    assert len(refusals) == refused and len(talk.connection.unanswered) == ("second" in names or not refused)
+
+
+async def test_only_the_first_record_of_a_late_read_has_its_age():
+    records, given = [bytes(16 << 10), b"later"], []
+
+    def read(_, into):
+        into[: len(records[0])] = records[0]
+        return len(records.pop(0))
+
+    protocol, queue = NodeProtocol(), SimpleNamespace(add=lambda *_: None)
+    protocol.data_received = lambda data: given.append((len(data), protocol.age_us))
+    tls = SimpleNamespace(_wrap_socket=lambda *_: SimpleNamespace(read=read))
+    TlsTransport(None, tls, protocol, None, queue, None).read(5 * SECOND_US)
+    assert given == [(16 << 10, 5 * SECOND_US), (5, 0)]
+
+
+@pytest.mark.wall_clock
+async def test_callers_that_have_left_take_nobodys_turn(port, monkeypatch):
+    callers, shaken = [SimpleNamespace(is_there=n % 10 == 0, close=bool) for n in range(200)], []
+    monkeypatch.setattr(port, "_waiting", type("Room", (list,), {"take": list.pop})(callers))
+    monkeypatch.setattr(listener, "has_hung_up", lambda caller: not caller.is_there)
+    monkeypatch.setattr(listener, "TlsTransport", lambda *_: SimpleNamespace(read=lambda: shaken.append(1)))
+    port._protocol = NodeProtocol
+    await port._take_turn()
+    assert len(shaken) == listener.HANDSHAKES_PER_TURN

@@ -103,6 +103,9 @@ class Connection(NodeProtocol):
         self._door = door
         self._feed: Carrier | None = None
         self._frames = FrameReader(FROM_NODE, MAX_HELLO_BYTES)
+        self._bytes_made_us: int | None = None
+        self._frame_made_us: int | None = None
+        """By when the node had written the latest bytes, and the next message, if they were long unread."""
         self._hello_us: int | None = None
         self._early: list[NodeMessage] | None = []
         """What has followed Hello while the door lacks fleet time. None once the conversation has begun."""
@@ -144,6 +147,9 @@ class Connection(NodeProtocol):
         """A node that speaks seldom, and says that its Pings can wait, is left for the door's rounds."""
         if self._early is None:  # One batch can take minutes over a slow link.
             self.heard_us = self._door.clock.monotonic_us()
+            self._bytes_made_us = self.heard_us - self.age_us + drift_us(self.age_us) if self.age_us else None
+        if not self._frames.is_in_frame:
+            self._frame_made_us = self._bytes_made_us
         self._take_all(self._frames.feed(data))
         is_hurried = self._urgent_pings >= _HURRIED_PINGS or self._urgent_renewals >= _HURRIED_RENEWALS
         self.can_wait = self._speaks_seldom and not (is_hurried or self._frames.is_in_frame)
@@ -226,6 +232,7 @@ class Connection(NodeProtocol):
                     return
                 self._receive(message)
                 self.waited_us = 0  # The next may have come later.
+                self._frame_made_us = self._bytes_made_us
         except FormatError as error:
             self.refuse("protocol", str(error))
 
@@ -279,7 +286,8 @@ class Connection(NodeProtocol):
         if isinstance(message, Send):
             if (now := self._door.now()) is None:
                 return self.refuse("unavailable", LACKS_TIME)
-            if message.deadline_us is not None and now.high_us >= message.deadline_us:
+            unread_us = 0 if self._frame_made_us is None else self.heard_us - self._frame_made_us
+            if message.deadline_us is not None and now.high_us - unread_us >= message.deadline_us:
                 return self.refuse("unavailable", "the batch came after its deadline")
             if message.watermark_at_most_us is None:  # Its node may take it back while the batch waits.
                 message = replace(message, watermark_at_most_us=now.high_us)

@@ -36,6 +36,7 @@ _MOST_SPARE = 512
 """Descriptors that no node gets, so that the door can still call any owner, and see who else is calling."""
 _WARN_EVERY_S = 60
 _ACCEPTS_PER_TURN = 64
+_DROPS_PER_TURN = 256
 _LISTEN_BACKLOG = 8192
 _RETRY_S = 1.0
 _FULL_RETRY_S = 0.02
@@ -159,10 +160,13 @@ class Listener:
             self._waiting.tell(self._loop.time())
 
     async def _take_turn(self) -> None:
-        for _ in range(min(HANDSHAKES_PER_TURN, len(self._waiting))):
+        shaken = dropped = 0
+        while self._waiting and shaken < HANDSHAKES_PER_TURN and dropped < _DROPS_PER_TURN:
             if has_hung_up(plain := self._waiting.take()):
+                dropped += 1
                 plain.close()
             else:
+                shaken += 1
                 protocol = self._protocol()
                 TlsTransport(plain, self._tls, protocol, self._outbox, self._queue, self._rounds).read()
         await asyncio.sleep(0)

@@ -15,6 +15,8 @@ from switchback.server.door.rounds import Rounds
 
 _RECORD_BYTES = 16 << 10
 """The most that a TLS record holds, so a read leaves nothing hidden inside OpenSSL."""
+_LONG_WAIT_US = 1_000_000
+"""Nodes allow for a shorter one in their batches' deadlines."""
 _LINGER_S = 2.0
 _WRITES_AT_ONCE = 256
 _WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
@@ -29,6 +31,8 @@ class NodeProtocol(asyncio.Protocol):
     """Whether what comes next may be left for a round."""
     waited_us = 0
     """For how long the first of the bytes that it is being given was left, at least."""
+    age_us = 0
+    """For how long all of them have existed, at least. They have if they are one TLS record."""
 
 
 class Outbox:
@@ -84,13 +88,13 @@ class TlsTransport(asyncio.Transport):
 
     def read(self, waited_us: int | None = 0) -> None:
         """Hand on what has come. The first reads are the handshake."""
-        size = record_bytes = 0
+        size = record_bytes = first_bytes = 0
         try:
             if self._closing:
                 record_bytes = self._socket.recv_into(_received)
             while not self._closing and size + _RECORD_BYTES <= len(_received):
                 record_bytes = self._session.read(_RECORD_BYTES, _received[size:])
-                size += record_bytes
+                size, first_bytes = size + record_bytes, first_bytes or record_bytes
                 if record_bytes < _RECORD_BYTES:
                     break
             ended = not record_bytes
@@ -100,8 +104,12 @@ class TlsTransport(asyncio.Transport):
             ended = True
         try:
             if size:
-                self._answering, self._protocol.waited_us = True, waited_us or 0
-                self._protocol.data_received(bytes(_received[:size]))
+                self._answering = True
+                if waited_us and waited_us > _LONG_WAIT_US:
+                    self._hand_on(_received[:first_bytes], waited_us, waited_us)
+                    self._hand_on(_received[first_bytes:size], 0, 0)
+                else:
+                    self._hand_on(_received[:size], waited_us or 0, 0)
                 self._answering = False
                 self.send()  # At once, since a Pong's delay widens the node's clock.
         except Exception:
@@ -116,6 +124,11 @@ class TlsTransport(asyncio.Transport):
         elif can_wait and not self._in_rounds and self._rounds.add(self._socket, self):
             self._in_rounds = True
             self._queue.discard(self._socket)
+
+    def _hand_on(self, data: memoryview, waited_us: int, age_us: int) -> None:
+        if data:
+            self._protocol.waited_us, self._protocol.age_us = waited_us, age_us
+            self._protocol.data_received(bytes(data))
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if not self._closing:
