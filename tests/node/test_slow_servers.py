@@ -5,6 +5,7 @@ from collections import Counter
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from switchback.node.link.dialer import Dialer
 from switchback.node.link.tls import TCP_TIMEOUT_S
@@ -235,3 +236,18 @@ async def test_a_large_fleet_gets_past_a_silent_zone_without_a_long_pause():
         return loop.time() - began_s
 
     assert 2 * TCP_TIMEOUT_S < max(await asyncio.gather(*map(reconnecting_s, range(200)))) < 3
+
+
+@pytest.mark.parametrize(("redial_us", "fewest", "most"), [(0, 55, 125), (8_000_000, 4, 15)])
+@simulated
+async def test_a_large_fleet_whose_grants_come_expired_asks_again_rarely(redial_us, fewest, most):
+    with World() as world:
+        world.platform.redial_us, grant = redial_us, world.platform.grant
+
+        def expired(stream):
+            (experiment,) = (whole := grant(stream)).experiments
+            return replace(whole, experiments=(replace(experiment, expires_us=0),))
+
+        world.platform.grant = expired
+        await serve(await settled(world, 1), 60)
+        assert fewest <= len(world.heard(wire.Renew)) <= most

@@ -171,7 +171,9 @@ class Session:
                 left_us = (
                     experiment.expires_us - link.time_bounds.at(now_us).high_us if link.time_bounds else 0
                 )
-                wait_us = min(wait_us, left_us // 2 if left_us > 0 else SECOND_US)
+                # A whole fleet may get grants that have expired, and each Renew costs a server another.
+                again_us = max(SECOND_US, 2 * link.redial_us if link.time_bounds else 0)
+                wait_us = min(wait_us, left_us // 2 if left_us > 0 else again_us)
             self._lease_is_long = wait_us >= BATCH_INTERVAL_US
             self.renew_within(max(wait_us, 50_000), now_us)
 
