@@ -12,13 +12,14 @@ from switchback.schedule.plan import KEPT, SLICES, BlockPlan
 from switchback.schedule.versions import ExperimentRecord
 from switchback.wire.rounding import TICK_US
 from switchback.wire.stamp import Status
-from verification.simulation.evidence import Client, Evidence
+from verification.simulation.evidence import Client, Evidence, Served
 from verification.simulation.rawlog import Log, Row, Stored, distrusts, identity
 from verification.simulation.story import seconds
 
 _NO_JUMP_US = 250_000
 _DRIFT_SHOWS_US = 30 * SECOND_US
 """After a longer wait, an honest clock may have drifted by 20 ms, and nothing can tell that from a freeze."""
+_DRIFTED_US = 10_000
 
 
 def check(evidence: Evidence, stored: Stored) -> Iterator[str]:
@@ -59,7 +60,7 @@ def _doubts(evidence: Evidence, stored: Stored, log: Log) -> Iterator[str]:
     for row in log.rows if evidence.time_spread_us < _NO_JUMP_US else ():
         client = evidence.requests[row.n].client
         began_us, committed_us = evidence.requests[row.n].began_us, log.records[row.position].committed_us
-        if committed_us - began_us > _DRIFT_SHOWS_US:
+        if committed_us - began_us > _DRIFT_SHOWS_US or _had_drifted(row, evidence.requests[row.n]):
             continue
         if client.clock_lied or client.rebooted or client.copied_away or client.lineage:
             continue
@@ -68,6 +69,13 @@ def _doubts(evidence: Evidence, stored: Stored, log: Log) -> Iterator[str]:
                 row, client, client.widest_us(began_us, committed_us) // 2, stored.final[name]
             ):
                 yield f"measurement {row.n} of {client.name} is excluded for its clock, which was right"
+
+
+def _had_drifted(row: Row, served: Served) -> bool:
+    """Drift grows from the last round trip. So the last rows of a long cut are off, and wait little."""
+    fixed_us = max((us for us in served.client.fixes_us if us <= served.began_us), default=served.began_us)
+    is_off = abs(row.time_us - (served.finished_us or row.time_us)) > _DRIFTED_US
+    return is_off and served.began_us - fixed_us > _DRIFT_SHOWS_US
 
 
 def _is_vague(row: Row, client: Client, error_us: int, record: ExperimentRecord) -> bool:
