@@ -300,7 +300,7 @@ def test_a_p99_that_is_harmed_in_the_washout_at_the_same_mean_is_not_cleared(tri
     expect(not ships(found := run.judged()), found)
 
 
-@open_bug("A cluster that an edit removed counts for the time that it ran.")
+@both_ways
 def test_the_gain_of_a_cluster_that_has_left_ships_no_loss(trigger):
     record = record_of()
     if trigger:

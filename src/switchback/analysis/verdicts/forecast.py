@@ -15,7 +15,7 @@ POWER_Z = 2.9
 """An effect of this many standard errors has an 80% chance of a verdict at the planned end."""
 LAUNCH_POWER_Z = 2.4
 """The same for the bound on a launch."""
-_NOT_FOR_NOISE = ("silenced", "rare_harm", "halves", "broken_hold", "joined")
+_NOT_FOR_NOISE = ("silenced", "rare_harm", "halves", "broken_hold", "joined", "left")
 """The checks that more pairs, by themselves, would not settle."""
 _LUCK = 0.84
 """An estimate falls short of the truth by more standard errors than this once in five."""

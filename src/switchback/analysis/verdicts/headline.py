@@ -44,6 +44,7 @@ _CAUSES = {
     "launch": "that is only the short-run effect",
     "halves": "the whole fleet never ran it at once, so harm through anything shared would not show",
     "broken_hold": "a pause or a suspension broke the longest hold, so slow harm went untested",
+    "left": "that rests on clusters that have left the experiment",
     "joined": "a cluster joined too late to show what treatment does there",
     "rare_harm": "rare harm, such as a stall, may not have come yet",
 }

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from switchback.analysis.checks.biases import Biases
 from switchback.analysis.checks.data_loss import DataLoss
-from switchback.analysis.checks.joined import check_joined
+from switchback.analysis.checks.joined import check_joined, check_left
 from switchback.analysis.estimates.answer import Answer
 from switchback.analysis.estimates.breakdown import by_cluster, by_slice
 from switchback.analysis.estimates.intervals import MIN_PAIRS, Look
@@ -32,7 +32,12 @@ def mean_result(
     row = answered(measure, row, answer, look.interval(measure.effect))
     row = row if biases.fades else _with_earlier_regression(measure, row)
     # Loss comes before the biases, since it can look like one.
-    checks = [*_check_tosses(measure), *loss.checks(), *biases.checks, *filter(None, [check_joined(measure)])]
+    checks = [
+        *_check_tosses(measure),
+        *loss.checks(),
+        *biases.checks,
+        *filter(None, [check_joined(measure), check_left(measure)]),
+    ]
     if measure.table.primary_quantile is None:
         row, bounds = allowing_for_loss(loss, row)
         checks += bounds
