@@ -175,7 +175,8 @@ class Fold:
 
     def kinds_with(self, kinds: Kinds) -> Kinds:
         """Those, and as many of its own as there is room for."""
-        own = {tuple(name for name in metrics if not name.startswith(MARK)) for _, metrics, *_ in self._sums}
+        distinct = {each.metrics for each in self.held}
+        own = {tuple(name for name in metrics if not name.startswith(MARK)) for metrics in distinct}
         return kinds.union(sorted(own - kinds)[: _MOST_KINDS - len(kinds)])
 
     def drain(self) -> list[Piece]:

@@ -24,9 +24,10 @@ def fitted(grants: Iterable[ExperimentGrant], read_us: int) -> tuple[ExperimentG
         end_us = _end_us(grant, grant.runs[-1]) if grant.runs else grant.start_us
         return end_us > read_us, not grant.halted, end_us
 
-    kept = sorted(grants, key=need, reverse=True)[:MAX_EXPERIMENTS]
+    if len(kept := list(grants)) > MAX_EXPERIMENTS:
+        kept = sorted(kept, key=need, reverse=True)[:MAX_EXPERIMENTS]
     most_runs = max((len(grant.runs) for grant in kept), default=0)
-    while _size_bytes(kept) > MOST_GRANTS_BYTES and most_runs > 1:
+    while most_runs > 1 and _size_bytes(kept) > MOST_GRANTS_BYTES:
         most_runs = most_runs // 2 if most_runs > 3 else most_runs - 1
         kept = [_shortened(grant, most_runs, read_us) for grant in kept]
     return tuple(sorted(kept, key=lambda grant: grant.name))

@@ -89,6 +89,9 @@ class Senders:
     def waiting(self) -> list[Sender]:
         return [*self._pending, *self._parked]
 
+    def count_waiting(self) -> int:
+        return len(self._pending) + len(self._parked)
+
     def weigh(self) -> float:
         """Give each waiting sender its rate over the mean of those known, at least 1. Return the sum."""
         rates = {each: each.meter.measurements_per_s for each in self.waiting()}

@@ -477,7 +477,8 @@ class Shard:
         """Seal the blocks that are due. Return whether the step had no room for more."""
         if self._rollback.holds_seals(self.blind_us):
             return False
-        waiting, state = self._senders.waiting(), self.ledger.state
+        state = self.ledger.state
+        waiting = self._senders.waiting() if state.by_end.ending(-inf, state.at_us) else []
         born_us = min(
             (s.born_us for s in waiting if not (s.welcomed or state.roster.active(s.hello.stream))),
             default=inf,

@@ -67,6 +67,8 @@ class _Seen:
     streams: int = 0
     """How many were connected when there was last a quorum."""
     waiting: dict[Sender, _Waiting] = field(default_factory=dict)
+    peeked: dict[Sender, _Waiting] = field(default_factory=dict)
+    """Those of `waiting` whose batches it has looked into. In an owner that is merely behind, none."""
     worked_us: int = 0
     frozen_us: int = 0
     """In which the ledger's time stood still, though all its nodes were heard."""
@@ -147,13 +149,13 @@ class WatchHealth:
                     asked_s |= {least_s: self._second for least_s in asked_s if least_s <= age_s}
             if (held := shard.held) and (watching.wants_all or any(cluster in each for each in wanted)):
                 totals, heard = dict(held.ledger.running_totals()), 0
-                for sender, waiting in seen.waiting.items():
-                    heard += bool(waiting.peeked and not waiting.unheard_s)
+                for sender, waiting in seen.peeked.items():
+                    heard += not waiting.unheard_s
                     if sender.inbox and sender.inbox[0] is waiting.first:
                         for metric, total in waiting.totals.items():
                             add_total(totals, metric, *total)
-                is_behind = len(shard.senders.waiting()) - heard > len(shard.senders.by_stream) / 2
-                is_behind |= any(each.peeked and each.unheard_s for each in seen.waiting.values())
+                is_behind = shard.senders.count_waiting() - heard > len(shard.senders.by_stream) / 2
+                is_behind |= heard < len(seen.peeked)
                 worked_us, openings = held.ledger.state.worked_us + seen.frozen_us, held.ledger.openings()
                 own = tuple(held.ledger.own_suspensions.values())
                 if seen.watermarks_at_us != (state := held.ledger.state).at_us:
@@ -220,8 +222,9 @@ class WatchHealth:
 
     def _listen(self, shard: OwnedShard, seen: _Seen, now_us: int, peeks: bool) -> None:
         senders, before, seen.waiting = shard.senders, seen.waiting, {}
+        healthy, seen.peeked = self._core.healthy, {}
         for sender in senders.waiting():
-            if sender.hello.is_forwarder or not (sender.inbox and self._may_hide_harm(shard, sender)):
+            if sender.hello.is_forwarder or not (sender.inbox and _may_hide_harm(shard, sender, healthy)):
                 continue
             waiting = before.get(sender)
             if waiting is None or waiting.first is not sender.inbox[0]:
@@ -229,13 +232,14 @@ class WatchHealth:
             seen.waiting[sender] = waiting
             waiting.waited_s += 1
             waiting.unheard_s += 1
-            is_held = senders.is_parked(sender) or not self._core.healthy
-            if peeks and waiting.waited_s >= _PEEK_AFTER_S and is_held:
+            if peeks and waiting.waited_s >= _PEEK_AFTER_S and (senders.is_parked(sender) or not healthy):
                 _peek(sender, waiting, now_us)
                 if shard.give_credit(sender, min(BUDGET_BYTES // len(senders.by_stream), MOST_BYTES)):
                     waiting.unheard_s = 0
+            if waiting.peeked:
+                seen.peeked[sender] = waiting
         if shard.held:
-            seen.streams = len(senders.by_stream) if self._core.healthy else seen.streams
+            seen.streams = len(senders.by_stream) if healthy else seen.streams
             unheard_s = [each.unheard_s for each in seen.waiting.values()]
             all_heard = (
                 0 in unheard_s and max(unheard_s) < _PEEK_AFTER_S and len(senders.by_stream) >= seen.streams
@@ -244,13 +248,12 @@ class WatchHealth:
                 seen.frozen_us += SECOND_US
             seen.worked_us = shard.state.worked_us
 
-    def _may_hide_harm(self, shard: OwnedShard, sender: Sender) -> bool:
-        """A node that calls again in an outage has its lease, and can send nothing until that is over."""
-        if isinstance(sender.inbox[0], Hello):
-            return not self._core.healthy and bool(
-                shard.held and shard.state.roster.active(sender.hello.stream)
-            )
-        return isinstance(sender.inbox[0], Send)
+
+def _may_hide_harm(shard: OwnedShard, sender: Sender, healthy: bool) -> bool:
+    """A node that calls again in an outage has its lease, and can send nothing until that is over."""
+    if isinstance(sender.inbox[0], Hello):
+        return not healthy and bool(shard.held and shard.state.roster.active(sender.hello.stream))
+    return isinstance(sender.inbox[0], Send)
 
 
 def _covering(watched: Mapping[str, Container[str]], shard: OwnedShard) -> frozenset[str]:
