@@ -35,6 +35,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A block that sealed before its agent had started passed for treatment](block-seals-before-its-agent.md)
 - [Blocks sealed without a source's counts, and named nothing](blocks-sealed-short-unnamed.md)
 - [A WSGI file response that broke off was no error](broken-file-response.md)
+- [A busy server was still taken for dead while all were busy](busy-assigner-taken-for-dead.md)
 - [A busy cache passes for paused, so the helpers that it kills are deaths (open)](busy-cache-passes-for-paused.md)
 - [A driver of other settings excused a named cache that was killed](bystander-excuses-a-killed-driver.md)
 - [A cache that was cut off before its first report excluded nothing](cache-cut-off-as-it-registers.md)

@@ -71,6 +71,44 @@ def test_a_slow_server_is_given_longer_before_it_is_said_to_take_no_calls(last, 
     assert now_us == apart_s * SECOND_US
 
 
+@pytest.mark.parametrize(
+    ("its_s", "others_s", "redial_s", "refuses", "dead_s"),
+    [
+        (4, [3, 3, 3], 8, False, 6),
+        (0, [3, 3, 3], 8, False, 5),
+        (12, [3, 3, 3], 8, False, 10),
+        (4, [3, 0, 0], 8, False, 3),
+        (4, [3, 3, 3], 0, False, 3),
+        (4, [3, 3, 3], 8, True, 1.25),
+        (0, [0, 0, 0], 8, False, 2),
+    ],
+    ids=[
+        "busy",
+        "as the others",
+        "at most",
+        "most are idle",
+        "a small install",
+        "it has ended",
+        "all are idle",
+    ],
+)
+def test_while_most_are_busy_a_silent_server_keeps_its_shards_for_longer(
+    its_s, others_s, redial_s, refuses, dead_s
+):
+    health, now_us = HealthMonitor(SimpleNamespace(monotonic_us=lambda: now_us), 2), 1
+    beat = Heartbeat(name="s2", api_url="", ingest_address="", pid=0, data_dir="", able=True, at_us=1)
+    health.redial_us = redial_s * SECOND_US
+    for number, slack_s in enumerate([its_s, *others_s], 2):
+        health.called(f"s{number}", answered=True, slack_us=slack_s * SECOND_US)
+    health.called("s2", answered=False)
+    if refuses:
+        health.refused_by("s2")
+    while health.of_server("s2") is not Health.DOWN:
+        health.heartbeat_written(now_us := now_us + SECOND_US // 4)
+        health.saw({"s2": (beat, 7)}, now_us)
+    assert now_us - 1 == dead_s * SECOND_US
+
+
 def test_a_heartbeat_stands_still_only_from_when_it_was_read():
     """Between regions, the read of all heartbeats can come long after the reader's own."""
     health = HealthMonitor(SimpleNamespace(monotonic_us=lambda: now_us), 2)

@@ -7,7 +7,9 @@ busy. While the metadata store is slow, every heartbeat is given longer.
 
 So a server measures how far behind its own process runs, gives its heartbeat that much slack, and says so in
 each answer. The others give it as long as it gives itself while it answers, and a part of that once it is
-silent. One that was not behind gets none, and nor does one whose process has ended.
+silent. One that was not behind gets none, and nor does one whose process has ended. While most servers
+are behind, a silent one is probably no worse off than they are, and none has room for its shards. It then
+gets all of its slack, or of theirs, up to the time that the install's nodes take to reconnect.
 
 A heartbeat that stands still proves nothing while etcd chooses a leader, since none can move then. So it
 counts only if the server does not answer calls either, or for as long as our own heartbeats got through.
@@ -21,6 +23,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
+from statistics import median_low
 
 import msgspec
 
@@ -126,6 +129,8 @@ class HealthMonitor:
         self.contact = Contact()
         self.changed = asyncio.Event()
         """Set when a server starts or stops answering, or this one falls behind."""
+        self.redial_us = 0
+        """As in the assignment. It grows with the install, as does the price of a wrong verdict."""
         self._clock = clock
         self._peers_needed = copies_needed - 1
         self._sightings: dict[str, _Sighting] = {}
@@ -193,6 +198,7 @@ class HealthMonitor:
             common_us = (
                 self.contact.store_slack_us if silent else max((us for _, us in self._slacks), default=0)
             )
+            common_us = max(common_us, self._busy_us(name))
             still_us = min(still_us - common_us, max(still_us - asked_us, quiet_us - self.patience_us(name)))
             has_ended = name in self._refusing and self._reaches_peers()
             if seen.heartbeat.stopped or still_us >= (OVERDUE_US if has_ended else DOWN_AFTER_US):
@@ -217,6 +223,14 @@ class HealthMonitor:
     def silent_us(self) -> float:
         sent_us = self.contact.heartbeat_us
         return math.inf if sent_us is None else self._clock.monotonic_us() - sent_us
+
+    def _busy_us(self, name: str) -> int:
+        """The slack of that server while most are behind. Otherwise 0."""
+        others = (us for each, (_, us) in self._told.items() if not self.contact.misses.get(each))
+        usual_us = median_low([self.contact.behind_us, *others])
+        if not usual_us or name in self._refusing:
+            return 0
+        return min(max(usual_us, self._told.get(name, (0, 0))[1]), self.redial_us)
 
     def _late_us(self) -> float:
         return self.silent_us() - self.contact.slack_us
@@ -327,7 +341,8 @@ class HealthMonitor:
             if (seen := self._sightings.get(name))
             and seen.heartbeat.able
             and seen.heartbeat.at_us
-            and looked_us - seen.age_us > missed_us + DOWN_AFTER_US + self._late_answers_us.get(name, 0)
+            and looked_us - seen.age_us - missed_us - DOWN_AFTER_US
+            > max(self._late_answers_us.get(name, 0), self._busy_us(name))
         }
 
     def _reaches_peers(self) -> bool:

@@ -270,6 +270,7 @@ class HeartbeatLoop:
         entry = outcome.entries.get(ASSIGNMENT)
         self._assignment = decode_assignment(entry.value) if entry else Assignment()
         self._assigned_revision = outcome.revision_of(ASSIGNMENT)
+        self._health.redial_us = self._assignment.redial_us
         me = self._assignment.members.get(self._membership.name)
         if me and not me.live:  # It may not know of its own absence, if its clock stood still meanwhile.
             self._since_revision = 0
