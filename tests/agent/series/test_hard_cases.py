@@ -69,6 +69,19 @@ def test_an_idle_series_whose_samples_are_lost_now_and_then_is_not_refused():
     assert bench.settle().included("error", 3) == (900, 0)
 
 
+@pytest.mark.parametrize("tells_its_start", [True, False])
+@pytest.mark.parametrize("restarts_s", [[100], [100, 2100], [1500]])
+def test_rare_errors_that_come_again_long_after_a_restart_are_no_expiry(restarts_s, tells_its_start):
+    bench = Bench(ERROR)
+    for at_s in range(5, 4400, 10):
+        began_s = max(each for each in (-900, *restarts_s) if each < at_s)
+        lines = [f'asked_total{{code="200"}} {10 * (at_s - began_s)}']
+        rare = (code for code in (500, 503, 504) if at_s - began_s > 900 + 20 * (code - 500))
+        lines += [f'asked_total{{code="{code}"}} 1' for code in rare]
+        bench.scrape(at_s, "\n".join(lines), **{"started_s": began_s + 0.5} if tells_its_start else {})
+    assert bench.settle().included("error", 42) == (900, 0) and "expire" not in bench.said("error")
+
+
 def test_one_return_is_only_named():
     bench = expiring([2, 2])
     assert bench.included("error", 1)[0] > 800 and "expire" not in bench.said("error")

@@ -93,6 +93,8 @@ class Increases:
         self._deltas, self._peers, self._source = Deltas(), peers, object()
         self._forgotten: set[Hashable] = set()
         """Series whose tracks were dropped. They would not be new if they came back."""
+        self._expired: dict[Hashable, Series] = {}
+        """Those of them that went away in their process's present life."""
         self._scopes: dict[Labels, range] = {}
         """The latest rounds in a row in which each resource and scope had a cumulative point."""
         self._unclear_in = self._changed_in = 0
@@ -178,7 +180,7 @@ class Increases:
             if (track := tracks.get(key)) is None:
                 track = tracks[key] = Track(series, point, self._unseen_from_us(point, reading))
                 self._begin(track, point, reading, was_lacking=True)
-                if identity in self._forgotten:
+                if self._expired.pop(identity, None):
                     self._note_return(series, point, reading)
                 latest_ns = self._latest_starts_ns.get(identity, 0)
                 self._latest_starts_ns[identity] = max(latest_ns, point.start_ns)
@@ -259,6 +261,8 @@ class Increases:
                 self._fallen.discard(key)
                 if len(self._forgotten) < MAX_SERIES:
                     self._forgotten.add(identity_of(track.series))
+                    if track.why == HIDDEN:
+                        self._expired[identity_of(track.series)] = track.series
                 if self._latest_starts_ns.get(identity_of(track.series), 0) <= track.newest_start_ns:
                     self._latest_starts_ns.pop(identity_of(track.series), None)
                 del self._tracks[key]
@@ -267,6 +271,7 @@ class Increases:
             doubts += self._resets  # All its counters began again, so the process or its server did.
             for track in (each for each in self._tracks.values() if each.absent):
                 track.last, track.why = Point(), RESTARTED
+            self._expired.clear()
         if self.probes and (increases or taking_turns):
             self._checked_in, self._checked_us = round_, reading.low_us
         self.read_us, self.probes, self._resets = max(self.read_us or 0, reading.low_us), 0, []
@@ -329,6 +334,8 @@ class Increases:
         """Another process has answered: a new one, or else one that lived beside the last."""
         # A recording rule may have dropped the job.
         targets = {*self.lives.restarted, *((instance, "") for instance, _ in self.lives.restarted)}
+        others = (each for each in self._expired.items() if target_of(each[1]) not in targets)
+        self._expired = dict(others if targets else ())
         for key, track in self._tracks.items():
             if self.lives.restarted and target_of(track.series) not in targets:
                 continue
@@ -405,7 +412,7 @@ class Increases:
 
     def _follow(self, key: Hashable, track: Track, point: Point, reading: Reading) -> None:
         last = track.last
-        was_skipped = self._round - track.seen <= _IDLE and point.count == last.count  # As by a lost sample.
+        was_skipped = self._round - track.seen <= _IDLE and point.count >= last.count  # As by a lost sample.
         if track.absent and track.why == HIDDEN and not (track.was_growing or was_skipped):
             self._note_return(track.series, point, reading)
         if track.base is None and track.absent and (track.why == RESTARTED or not last):
