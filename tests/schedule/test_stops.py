@@ -320,3 +320,10 @@ async def test_a_server_does_other_work_between_the_costs_of_a_pause_of_all(ask,
     monkeypatch.setattr("switchback.server.http.pauses.cost_of", cost_of)
     await ask("/v1/pause", {})
     assert done == ["cost", "other work"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="It is stored as the names that both cover.")
+async def test_a_teams_pause_by_a_crossing_pattern_covers_a_cluster_that_joins(ask):
+    await ask("/v1/pause", {"clusters": ["*-1"]}, "eu")
+    _, change = await ask("/v1/experiments/us/edit", submission("us", "us-1", "eu-west-1"))
+    expect(change["paused"], change)
