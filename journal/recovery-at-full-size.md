@@ -103,3 +103,4 @@ All 23,499,284,994 measurements were found in all ten experiments. A sender stal
 A fourth run repeats the first, with all three sets of changes, to see what remains.
 
 The machines were full in both recoveries. So the next runs ask what load nine servers recover from within the goals, and how many servers the whole load needs. They also try 100 experiments again.
+One more pair runs side by side, to say whether doors should hold fresh batches back while older callers queue.
