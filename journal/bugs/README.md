@@ -481,6 +481,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A p99 that rose by 37% shipped as a gain](stalls-shipped-a-worse-p99.md)
 - [A standby exporter never took over from a dead one](standby-exporter-never-takes-over.md)
 - [A start deleted an operator's `etcd-backup` folder](start-deletes-etcd-folders.md)
+- [`status` hung the owners while 100 experiments were paused](status-hangs-owners-after-a-pause-of-all.md)
 - [Fleet time was steered while blocks waited, and part of a late backlog was excluded](steering-excludes-a-backlog.md)
 - [A cluster that had stopped could go unnamed](stopped-cluster-went-unnamed.md)
 - [A stopped target vouched for a renamed counter](stopped-target-vouched-for-a-name.md)

@@ -10,6 +10,7 @@ import pytest
 from switchback.clock import SECOND_US
 from switchback.node.link.dialer import SCATTER_S, Dialer
 from switchback.server.catalog.scope import Scope
+from switchback.server.halting import halt_status
 from switchback.server.halting.halt_status import unheard_in
 from switchback.server.http import status
 from switchback.server.placement.assignment import ASSIGNMENT, decode_assignment
@@ -164,3 +165,18 @@ async def test_a_server_reads_a_halt_before_it_says_what_that_has_left_on_treatm
     halt = await first.catalog.halt("alpha")
     assert second.catalog.record_of("alpha").halted_us is None
     assert (await exposure(SimpleNamespace(match_info={"name": "alpha"}))).halted_us == halt.halted_us
+
+
+@simulated
+async def test_a_report_reads_a_stream_s_waiting_batch_once_however_many_stops_there_are(monkeypatch):
+    world, names, read = await started(3), ("alpha", "beta", "gamma"), []
+    for name in names:
+        await world.users.write("create", world.experiment(name, ["cache"], block_us=1200 * SECOND_US))
+    for _ in range(4):
+        world.node("cache", rate=0.001)
+    await asyncio.sleep(15)
+    server = world.install.owner("cache").server
+    halts = [await server.core.catalog.halt(name) for name in names]
+    monkeypatch.setattr(halt_status, "_waiting_reports", lambda sender: read.append(sender) or ())
+    unheard = halt_status.halt_status_of(server.shards["cache"], halts).unheard
+    assert [unheard[name].count for name in names] == [4] * 3 and len(read) == 4

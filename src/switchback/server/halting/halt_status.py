@@ -12,7 +12,7 @@ import shlex
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 
 import msgspec
 
@@ -131,7 +131,7 @@ def halt_status_of(
         and cache.state.pending_restore
         and (cache.retired_us is None or cache.left_on_treatment)
     ]
-    waiting = partial(_waiting_receipts, shard)
+    waiting = lru_cache(None)(partial(_waiting_receipts, shard))  # Every stop asks, and it decodes a batch.
     unconfirmed, troubles = (
         list(_unconfirmed(state, shard.senders.by_stream, waiting)),
         [*_callback_troubles(state, shard.senders.by_stream), *_overwritten(state), *_unvouching(state)],

@@ -146,7 +146,7 @@ class LocalShards:
                 )
                 streams += sum(stream.connected for stream in view.streams)
                 load += shard.load_bytes_per_s
-                stretch += len(view.streams)
+                stretch += len(view.streams) * (1 + len(halt_statuses[-1].unheard))
             if stretch > _STRETCH_STREAMS:
                 stretch = 0
                 await asyncio.sleep(0)
