@@ -3,8 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from switchback.node.spool.adoption import Orphan
 from switchback.wire import messages as wire
+from switchback.wire.batch import decode_batch
+from switchback.wire.rounding import Rounding, Use
 from switchback.wire.stamp import Status
 from tests.node.world import Pipe, World
 from tests.server.clients import CLUSTER, started
@@ -104,3 +108,29 @@ async def test_a_cut_does_not_make_a_quick_link_count_as_slow():
         while node.stream.stats().acknowledged < 100_000:
             await asyncio.sleep(0.001)
         assert node.stream.stats().acknowledged < 400_000 and node.stream.link.slowness == 1
+
+
+@pytest.mark.parametrize(
+    ("washout_ends", "are_known", "is_doubted"),
+    [("long before", True, False), ("just before", True, True), ("long before", False, True)],
+)
+@simulated
+async def test_an_adopter_with_a_vague_time_doubts_only_the_ends_of_kept_windows(
+    washout_ends, are_known, is_doubted, monkeypatch
+):
+    with World() as world:
+        world.long_blocks()
+        node, platform, on_grant = await world.ready_node(), world.platform, Orphan.on_grant
+        await asyncio.sleep(2)
+        node.record(7)
+        node.crash()
+        washout_us = true_us() - platform.start_us - 50_000 if washout_ends == "just before" else 0
+        use = Use(platform.start_us, platform.start_us + platform.block_us, platform.block_us, washout_us, {})
+        rounding = Rounding(0 if are_known else true_us(), (use,))
+        monkeypatch.setattr(
+            Orphan, "on_grant", lambda it, grant: on_grant(it, replace(grant, rounding=rounding))
+        )
+        world.delay_s = 0.15
+        await node.adopt()
+        sent = [(decode_batch(each.batch).count, each.clock_in_doubt) for each in world.heard(wire.Send)]
+        assert {each for each in sent if each[0]} == {(7, is_doubted)}

@@ -80,7 +80,9 @@ class Orphan:
         return not (self._is_forwarder and self.spool.backlog.entries)
 
     def on_grant(self, grant: Grant) -> None:
-        pass
+        """With the kept windows, a vague time puts only their ends in doubt, as for a node that lives."""
+        if grant.rounding and grant.rounding.since_us <= (self.spool.progress.watermark_us or 0):
+            self.spool.uses = grant.rounding.uses
 
     def on_time_bounds(self, time_bounds: TimeBounds) -> None:
         progress, origin = self.spool.progress, self.spool.origin
