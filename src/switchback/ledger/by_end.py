@@ -22,6 +22,10 @@ class ByEnd:
         """A ledger adds only new tallies, at the end. So with the same last one, it can only have fewer."""
         return len(tallies) == len(self.tallies) and (not tallies or tallies[-1] is self._newest)
 
+    def has_ended(self, at_us: int) -> bool:
+        """Whether any has. For most steps of a healthy shard, none has."""
+        return bool(self.ends_us) and self.ends_us[0] <= at_us
+
     def ending(self, after_us: float, until_us: float) -> list[Tally]:
         """In (after_us, until_us]."""
         return self.tallies[bisect_right(self.ends_us, after_us) : bisect_right(self.ends_us, until_us)]

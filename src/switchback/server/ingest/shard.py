@@ -478,7 +478,7 @@ class Shard:
         if self._rollback.holds_seals(self.blind_us):
             return False
         state = self.ledger.state
-        waiting = self._senders.waiting() if state.by_end.ending(-inf, state.at_us) else []
+        waiting = self._senders.waiting() if state.by_end.has_ended(state.at_us) else []
         born_us = min(
             (s.born_us for s in waiting if not (s.welcomed or state.roster.active(s.hello.stream))),
             default=inf,

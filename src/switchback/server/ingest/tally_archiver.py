@@ -10,7 +10,6 @@
 import asyncio
 import logging
 from collections.abc import Iterable, Iterator
-from itertools import accumulate
 from math import inf
 from typing import TypeVar
 
@@ -34,17 +33,21 @@ log = logging.getLogger(__name__)
 
 def overdue(state: State) -> list[Tally]:
     """In the order of their ends."""
-    at_us, ending = state.at_us, state.by_end.ending
+    at_us, by_end = state.at_us, state.by_end
+    if not by_end.has_ended(at_us):
+        return []
     surely_us = at_us - ALWAYS_OVERDUE_US
-    return ending(-inf, surely_us) + [
-        each for each in ending(surely_us, at_us) if is_overdue(each.plan, at_us)
-    ]
+    lately = [each for each in by_end.ending(surely_us, at_us) if is_overdue(each.plan, at_us)]
+    return by_end.ending(-inf, surely_us) + lately
 
 
 def is_far_behind(state: State) -> bool:
     """Whether its overdue blocks may be too many for its memory."""
-    totals = accumulate(each.plan.summaries() for each in overdue(state))
-    return any(total > limits.OPEN_SUMMARIES for total in totals)
+    summaries = 0
+    for tally in overdue(state):
+        if (summaries := summaries + tally.plan.summaries()) > limits.OPEN_SUMMARIES:
+            return True
+    return False
 
 
 class TallyArchiver:
