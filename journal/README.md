@@ -262,6 +262,7 @@ million measurements a second. *Tenfold* and *fiftyfold* are ten and fifty times
 - [Arms on dashboards, acting from the page, and results for managers](on-call.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Catching up with ten late minutes](catching-up.md)
+- [Owners after a fault](owners-after-a-fault.md)
 - [Commits between regions: no retries, no second trip, and no idle owner](commit-path.md)
 - [An owner's cost with many experiments](many-experiments.md)
 - [What the middleware costs an app](middleware-cost.md)
