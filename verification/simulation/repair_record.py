@@ -39,6 +39,8 @@ _EDGE_US = SECOND_US // 5
 class RepairRecord:
     def __init__(self, world: World) -> None:
         self.failures = defaultdict[str, list[str]](list)
+        self.may_show_rollback = False
+        """To a rebuild, a damaged last step looks like a torn one. Only its nodes can tell, at any time."""
         self._world = world
         self._published: dict[Place, Seal] = {}
         self._lost: set[Place] = set()
@@ -121,7 +123,7 @@ class RepairRecord:
             for gap in record.gaps
             for cluster, first in gap.first_blocks.items()
             for block in range(first, gap.end_block)
-            if gap.cause == "restore"
+            if gap.cause == "restore" or (gap.cause == "rollback" and self.may_show_rollback)
         }
         if not self._accepts_loss and (unsaid := named - self._lost):
             self._fail("losses", f"no command said that {min(unsaid)} and {len(unsaid) - 1} more are lost")

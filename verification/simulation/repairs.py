@@ -161,10 +161,10 @@ class Repairs:
         await self.record.check()
 
     async def _rebuild(self, may_lose: bool = False) -> None:
-        died_us = true_us()
         await self._servers_die()
         if may_lose:
             self._damage()
+            self.record.may_show_rollback = True
         await start_empty(self._world)
 
         def rebuild(accept_loss: bool) -> Coroutine[Any, Any, object]:
@@ -180,8 +180,6 @@ class Repairs:
             self.record.accept_loss()
             self._snapshots.clear()
         await self._give_up()
-        if may_lose and rollback_in(Outcome(True, 0, self._install.metadata.read(ROLLBACK))).at_us > died_us:
-            self.record.accept_loss()  # A damaged last step looks like a torn one. Only its nodes can tell.
         await self.record.check()
 
     async def _rebuild_with_damage(self) -> None:

@@ -34,6 +34,19 @@ class Ended(msgspec.Struct, frozen=True):
     """It had not been halted."""
 
 
+def _lacks_parts(ledger: Ledger, first_shard: Ledger, records: Sequence[ExperimentRecord]) -> bool:
+    """Its log ends before it closed a block that its cluster has sealed."""
+    cluster = ledger.state.cluster
+    return any(
+        cluster in version.experiment.weights and not record.is_lost(cluster, block)
+        for record in records
+        for version, blocks in record.spans(
+            lost.first_open(ledger, record.name), lost.first_unsealed(first_shard, record.name)
+        )
+        for block in blocks
+    )
+
+
 async def new_epoch(
     target: Servers,
     store: SegmentStore,
@@ -64,7 +77,8 @@ async def new_epoch(
         log, ledger = logs[shard]
         if shard in later_reports:
             await salvage.catch_up(store, ledger, head.reports)
-        if shard in later_reports or (head.tail and not log.head.tail):
+        is_behind = start_of(shard) != FIRST and _lacks_parts(ledger, logs[cluster_of(shard)][1], records)
+        if is_behind or shard in later_reports or (head.tail and not log.head.tail):
             # A segment that no server has stands for those steps, so `wait` and `give-up` see the loss.
             _, (absent,) = encode(new_name("raw", SystemRandom(), PackGroup(period)), 0, [shard.encode()])
             log.committed(replace(log.head, tail=absent), 0, now_us)
