@@ -6,7 +6,7 @@ from switchback.backup import rosters
 from verification.simulation.scenario import run_repairs
 
 
-@pytest.mark.parametrize("seed", range(1, 7))
+@pytest.mark.parametrize("seed", [*range(1, 7), 72])
 def test_no_repair_loses_what_it_does_not_name(seed):
     result = run_repairs(seed)
     assert result.failures == {} and result.counts["seals"]

@@ -18,6 +18,7 @@ RECONNECT_US = 3 * SECOND
 SEALED_STATES = (3, 4, 5, 6, 7, 9)  # Of a cell in the web page's grid.
 AFTER_HALT_STATE = 8  # It may be sealed or not.
 SUSPENDED_STATE = 10  # The page also marks a block that runs, waits for its seal, or that a halt ended.
+UNCONFIRMED_STATE = 11  # From a halt's or a pause's own block on, sealed or not.
 
 
 def judged(r: Record, check: str) -> Findings:
@@ -110,14 +111,19 @@ def pages(r: Record) -> Findings:
         suspended = {
             f"{seal['cluster']}/{seal['block']}"
             for seal in r.final[name]["blocks"]
-            if seal["arm"] == "treatment" and seal["excluded"].get("suspended")
+            if seal["arm"] == "treatment"
+            and (seal["excluded"].get("suspended") or not any(seal["counts"].values()))
         }
         ended_us = r.final[name]["schedule"]["halted_us"] or math.inf
         latest = r.blocks_at(name, np.minimum(read["asked"] - FLEET_ERROR_US, ended_us))
+        paused_us = (each["since"] - FLEET_ERROR_US for each in r.of("paused") if name in each["experiments"])
+        stopped = r.blocks_at(name, np.asarray(min([ended_us, read["asked"], *paused_us])))
         for cluster, row in zip(grid["clusters"], grid["rows"], strict=True):
             for block, letter in enumerate(row, grid["first_block"]):
                 state, arm = divmod(ord(letter) - ord("a"), 2)
                 key, sealed = f"{cluster}/{block}", state in SEALED_STATES
+                if state == UNCONFIRMED_STATE and block >= stopped:
+                    continue
                 if state == SUSPENDED_STATE and arm == 1 and key in suspended:
                     if block >= latest:
                         continue
