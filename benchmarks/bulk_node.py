@@ -278,7 +278,7 @@ class Node(GrantHolder):
         self._spans: list[tuple[int, int, tuple[Stamp, ...]]] = []
         """Times whose rows are not yet cut."""
         self._reached_us: int | None = None
-        self._connections = 0
+        self._connections = self._left = 0
         self._connection: TlsConnection | None = None
         self._awaited_halts: dict[str, tuple[float, int | None]] = {}
         self._pacer.start()
@@ -286,6 +286,10 @@ class Node(GrantHolder):
 
     async def _open(self, address: str, call: Call) -> TlsConnection:
         count = self._shared.record.count
+        if self._connections > self._left and self._connection and self.link.dialer.problem:
+            self._left, is_open = self._connections, self._connection._is_open
+            stuck = ", and its machine too" if is_open and self._connection.has_undelivered() else ""
+            count(f"left: {self.link.dialer.problem}{stuck} ")
         try:
             connection = await open_tls(self._shared.tls, address, call)
         except BaseException as error:

@@ -71,6 +71,11 @@ def figures(run: Run, cut_off: list[str]) -> dict[str, Any]:
         "  servers' cores": [_cores(run, Window(s, s + STEP_S)) for s in steps_s],
         "  worst wait": [record.lengths_s("answer", s, s + STEP_S).get("worst") for s in steps_s],
         "  senders' stall": [record.lengths_s("own_timer", s, s + STEP_S).get("worst") for s in steps_s],
+        **{
+            f"  {kind}": [record.total(kind, s, s + STEP_S) for s in steps_s]
+            for kind in sorted(record.counts)
+            if kind.startswith("left: ")
+        },
         "  reconnections": [record.total("reconnections", s, s + STEP_S) for s in steps_s],
         "  streams joined": [record.total("joined", s, s + STEP_S) for s in steps_s],
     }

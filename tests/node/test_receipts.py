@@ -1,8 +1,12 @@
 """A node's batches name a halt only once it has left that treatment for good."""
 
 import asyncio
+from collections import Counter
 
+from switchback.clock import SECOND_US
+from switchback.wire.messages import Send
 from tests.node.test_deaths import batches
+from tests.node.test_slow_servers import settled
 from tests.node.world import World
 from verification.simulation.loop import simulated
 
@@ -42,3 +46,15 @@ async def test_a_receipt_waits_for_on_flip():
         assert await next_receipts(world) == ()
         may_finish.set()
         assert await next_receipts(world) == ("eviction",)
+
+
+@simulated
+async def test_a_large_fleet_gives_its_receipts_in_time_and_with_no_burst():
+    with World() as world:
+        world.platform.redial_us = 8 * SECOND_US
+        nodes = await settled(world, 200)
+        halt(world)
+        await asyncio.sleep(8.5)
+        assert len({each.stream for each in batches(world.platform) if each.cache}) == len(nodes)
+        each_s = Counter(us // SECOND_US for us, said in world.platform.heard if isinstance(said, Send))
+        assert max(each_s.values()) < 2.5 * len(nodes) / 10

@@ -10,6 +10,8 @@ from switchback.wire.stops import stops_in
 
 _AFTER_HALT_US = SECOND_US + COMMIT_TICK_US
 """`halt` waits for each receipt. That is sent once the doors have had time to tell every node."""
+_WIDEST_SPREAD_US = 6 * SECOND_US
+"""Of a large fleet's receipts, which leaves time to commit the last before `halt` gives up."""
 
 
 class Pacer:
@@ -40,7 +42,7 @@ class Pacer:
             halted = {name for each in grant.experiments for name in stops_in(each)} if grant else set()
             if self._link.time_bounds:
                 if halted - self._halted:
-                    self._extra_us = next_turn_us(now_us + _AFTER_HALT_US, self._phase, SECOND_US)
+                    self._extra_us = self._receipt_us(now_us)
                 self._halted = halted
             self._due_us = min(self._due_us, self._next_us(max(now_us, self._last_us)))
             if self._link.on_roster and self._stream != self._link.spool.origin.stream:
@@ -65,8 +67,20 @@ class Pacer:
         now_us = self._clock.monotonic_us()
         return self._link.time_bounds.at(now_us).low_us if self._link.time_bounds else now_us
 
+    def _receipt_us(self, now_us: int) -> int:
+        """When to take an extra turn, or 0. All of a large fleet in one second would swamp its servers."""
+        from_us, spread_us = now_us + _AFTER_HALT_US, min(self._link.redial_us, _WIDEST_SPREAD_US)
+        if spread_us <= SECOND_US:
+            return next_turn_us(from_us, self._phase, SECOND_US)
+        if self._turn_us(now_us + SECOND_US) <= from_us + spread_us:
+            return 0
+        return next_turn_us(from_us, self._link.random.random(), spread_us)
+
+    def _turn_us(self, now_us: int) -> int:
+        return next_turn_us(now_us, self._phase, self._link.interval_us, self.gather_us)
+
     def _next_us(self, now_us: int) -> int:
-        turn_us = next_turn_us(now_us, self._phase, self._link.interval_us, self.gather_us)
+        turn_us = self._turn_us(now_us)
         return self._extra_us if now_us < self._extra_us < turn_us else turn_us
 
     def _plan_from(self, now_us: int) -> None:
