@@ -3,12 +3,10 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
 from switchback.clock import SECOND_US
 from switchback.wire.calling import tag_of
-from switchback.wire.messages import Ack
-from tests.server.clients import CLUSTER, RawClient, started
+from tests.server.clients import CLUSTER, started
 from verification.simulation.checkers import broken_promises
 from verification.simulation.loop import simulated
 from verification.simulation.rawlog import Stored
@@ -57,47 +55,3 @@ async def test_an_operator_can_still_mark_it(monkeypatch):
     await world.users.mark(node.client, gone=False)
     await asyncio.sleep(5)
     assert {gap.reason for seal in seals(world) for gap in seal.missing} == {"operator"}
-
-
-def with_old_callers(monkeypatch):
-    """Of some other cluster."""
-    monkeypatch.setattr(SimulatedDoor, "is_crowded", lambda _: True)
-    monkeypatch.setattr(SimulatedDoor, "waiting_tags", lambda _: ())
-    monkeypatch.setattr(SimulatedDoor, "longest_wait_us", lambda _: 60 * SECOND_US)
-
-
-@pytest.mark.parametrize(("then", "least_s", "most_s"), [("wait", 9, 11), ("hurry", 3, 4), ("clear", 3, 5)])
-@simulated
-async def test_a_fresh_batch_yields_to_old_callers_unless_it_cannot_wait(monkeypatch, then, least_s, most_s):
-    world, loop = await started(), asyncio.get_running_loop()
-    client = await RawClient.join(world)
-    with_old_callers(monkeypatch)
-    await asyncio.sleep(1)
-    began_s = loop.time()
-    client.say(replace(client.batch(0), can_wait=True))
-    await asyncio.sleep(3)
-    if then == "hurry":
-        client.say(client.batch(1))
-    elif then == "clear":
-        monkeypatch.undo()
-    assert (await client.next(Ack)).next_seq == (2 if then == "hurry" else 1)
-    assert least_s <= loop.time() - began_s <= most_s
-
-
-@simulated
-async def test_nodes_whose_batches_are_held_lose_nothing_and_are_not_missing(monkeypatch):
-    world = await started(3)
-    short = {"lease_us": 3 * SECOND_US, "missing_after_us": 4 * SECOND_US}
-    assert await world.users.write("create", world.experiment("alpha", [CLUSTER], blocks=40, **short))
-    nodes = [world.node(CLUSTER) for _ in range(6)]
-    await asyncio.sleep(5)
-    with_old_callers(monkeypatch)
-    await asyncio.sleep(20)
-    (machine := world.install.owner(CLUSTER)).server.process.kill()
-    await asyncio.sleep(20)
-    machine.start()
-    monkeypatch.undo()
-    await world.settle()
-    assert not any(seal.missing or seal.gone for seal in seals(world))
-    assert not any(node.stream.stats().late for node in nodes)
-    assert broken_promises(world.evidence, Stored(world.install)) == {}

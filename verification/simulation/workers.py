@@ -61,9 +61,6 @@ class SimulatedDoor(SimulatedWorker):
     def waiting_tags(self) -> tuple[int, ...] | None:
         return None
 
-    def longest_wait_us(self) -> int:
-        return 0
-
     def turned_away(self) -> set[int]:
         return set()
 

@@ -76,9 +76,8 @@ class DoorSide(Protocol):
 class Carrier(Protocol):
     """The feed to the owner of a connection's shard."""
 
-    @property
-    def behind_us(self) -> int:
-        """How much longer than a tick its owner's answers are taking, if a large door has just seen that."""
+    behind_us: int
+    """How much longer than a tick its owner's answers are taking, if a large door has just seen that."""
 
     def attach(self, connection: "Connection") -> None: ...
 
@@ -169,10 +168,6 @@ class Connection(NodeProtocol):
         """For how long the node has waited for an answer."""
         return self._door.clock.monotonic_us() - self._waiting_us if self._waiting_us else 0
 
-    @property
-    def has_credit(self) -> bool:
-        return self._unanswered_bytes < self._credit_bytes
-
     def hello_again(self) -> Hello:
         """For an owner that has not heard of the node. It asks for no answer that the node has had."""
         return replace(self.hello, unanswered_seq=max(self.hello.unanswered_seq, self._next_seq))
@@ -261,7 +256,7 @@ class Connection(NodeProtocol):
             self._unanswered_bytes -= weight_bytes(self.unanswered.popleft())
         self._next_seq, self._credit_bytes = ack.next_seq, ack.credit_bytes
         self._waiting_us = self._door.clock.monotonic_us() if self.unanswered else None
-        if self.has_credit:
+        if self._unanswered_bytes < self._credit_bytes:
             self._read_on(True)
 
     def _receive(self, message: NodeMessage) -> None:

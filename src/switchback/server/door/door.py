@@ -49,10 +49,6 @@ _MOST_LEAD_US = 3 * SLOT_US
 """A door that needs longer for a round is overloaded or was paused, and gains nothing by beginning sooner."""
 _SWEEP_US = ROUND_US // 2
 """Between rounds, while an owner or the server itself is silent."""
-_HOLD_AFTER_US = 5 * SECOND_US
-"""A fresh batch is held until it is within this of the age of the oldest caller's. See `feed`."""
-LONGEST_HOLD_US = 9 * SECOND_US
-"""A node that has been told of it asks after 11 s."""
 _LEAST_SCATTER_US, _SCATTER_EACH_US = 400_000, 5_000
 
 
@@ -64,9 +60,6 @@ class Port(Protocol):
 
     def waiting_tags(self) -> tuple[int, ...] | None:
         """Of the callers' clusters. None if they are not all known."""
-
-    def longest_wait_us(self) -> int:
-        """For the answer to a caller's batch. 0 unless the door is large, or will be with its callers."""
 
     def turned_away(self) -> set[int]:
         """The tags of the callers that it has had no room for, since it was last asked."""
@@ -109,7 +102,6 @@ class Door:
         """By a cluster's tag: when one of its nodes last found no room here, or no way to its owner."""
         self._sent_on_us: dict[str, int] = {}
         """By stream: when it was last refused for that."""
-        self._hold_us = 0
         self._redial_us = 0
         """The longest that nodes have been told. One that is kept out hears of no shorter time."""
         self._tasks = asyncio.TaskGroup()
@@ -177,17 +169,9 @@ class Door:
             self._follow_health(port)
             self._sweep()
             if port.is_crowded():
-                self._hold(min(max(0, port.longest_wait_us() - _HOLD_AFTER_US), LONGEST_HOLD_US))
-                tags = None if self._hold_us else port.waiting_tags()  # A node that is held is not silent.
+                tags = port.waiting_tags()
                 for feed, _ in self._feeds.values():
                     feed.tell_of_crowd(tags)
-            elif self._hold_us:
-                self._hold(0)
-
-    def _hold(self, hold_us: int) -> None:
-        self._hold_us = hold_us
-        for feed, _ in self._feeds.values():
-            feed.hold(hold_us)
 
     async def _sleep_until(self, due_us: int) -> None:
         self._note_if_late()

@@ -1,9 +1,4 @@
-"""A door's end of its feed to one owner. It calls again for as long as any node needs that owner.
-
-While callers with old batches queue at the door, fresh batches of its own nodes are held back here. Or else
-each node that gets in would take a share of the servers' time for good, and the last callers would be left
-with only what the install has to spare. Each node's batches keep their order.
-"""
+"""A door's end of its feed to one owner. It calls again for as long as any node needs that owner."""
 
 import asyncio
 import contextlib
@@ -63,9 +58,8 @@ class Feed:
     def __init__(self, address: str, server: str, dial: Dial, introduction: Introduce, clock: Clock) -> None:
         self.server = server
         """Whose process the owner is."""
-        self._late_us = self._hold_us = 0
-        self._held: dict[Connection, tuple[int, list[Send]]] = {}
-        """Since when, the earliest first."""
+        self.behind_us = 0
+        """Nodes that are told so do not ask what has become of their batches."""
         self.numbers: dict[Connection, int] = {}
         self._connections: dict[int, Connection] = {}
         self._next_number = itertools.count()
@@ -85,11 +79,6 @@ class Feed:
         return 0 if self._asked_us is None else self._clock.monotonic_us() - self._asked_us
 
     @property
-    def behind_us(self) -> int:
-        """Nodes that are told so do not ask what has become of their batches."""
-        return max(self._late_us, self._hold_us)
-
-    @property
     def may_close(self) -> bool:
         """Not until the owner can have heard how its last node left. Or it takes that one for cut off."""
         return not self.numbers and self._clock.monotonic_us() - self._detached_us >= _LAST_WORD_US
@@ -101,28 +90,11 @@ class Feed:
             _tell_of(self._writer, number, connection)
 
     def forward(self, connection: Connection, message: Send | Renew | Close) -> None:
-        if not self._writer:
-            return
-        if self._hold_us and isinstance(message, Send) and message.can_wait and connection.has_credit:
-            return self._held.setdefault(connection, (connection.heard_us, []))[1].append(message)
-        if self._held and not isinstance(message, Renew):
-            self._release(connection)
-        can_wait = isinstance(message, Renew) or (isinstance(message, Send) and message.can_wait)
-        self._writer.say(Forward(self.numbers[connection], message), can_wait=can_wait)
-
-    def hold(self, hold_us: int) -> None:
-        """Batches that can wait are kept for so long from now on, and so are those that are held."""
-        self._hold_us, since_us = hold_us, self._clock.monotonic_us() - hold_us
-        for connection in list(itertools.takewhile(lambda each: self._held[each][0] <= since_us, self._held)):
-            self._release(connection)
-
-    def _release(self, connection: Connection) -> None:
-        if (held := self._held.pop(connection, None)) and self._writer:
-            for message in held[1]:
-                self._writer.say(Forward(self.numbers[connection], message), can_wait=True)
+        if self._writer:
+            can_wait = isinstance(message, Renew) or (isinstance(message, Send) and message.can_wait)
+            self._writer.say(Forward(self.numbers[connection], message), can_wait=can_wait)
 
     def detach(self, connection: Connection) -> None:
-        self._held.pop(connection, None)
         del self._connections[number := self.numbers.pop(connection)]
         silent, self._detached_us = connection.fell_silent, self._clock.monotonic_us()
         if self._writer:
@@ -131,7 +103,7 @@ class Feed:
     def pace(self, *, is_large: bool) -> None:
         if self._writer:
             self._writer.keeps_beat = is_large
-        self._late_us *= is_large
+        self.behind_us *= is_large
 
     def end_round(self) -> None:
         if self._writer:
@@ -174,7 +146,7 @@ class Feed:
                 for message in frames.feed(data):
                     if isinstance(message, Reply) and (known := self._connections.get(message.number)):
                         if is_measuring and message.ack and message.ack.batches:
-                            is_measuring, self._late_us = False, max(0, known.owed_us - COMMIT_TICK_US)
+                            is_measuring, self.behind_us = False, max(0, known.owed_us - COMMIT_TICK_US)
                         known.take(message)
                     elif isinstance(message, TellOfHalts):
                         for each in [each for each in self.numbers if each.hello.cluster == message.cluster]:
@@ -185,7 +157,6 @@ class Feed:
             log.warning("the owner at %s sent a %s", self._address, error)
         finally:
             self._writer = self._socket = None
-            self._held.clear()  # The next socket gets all that has no answer.
             writer.discard()
             socket.abort()
 

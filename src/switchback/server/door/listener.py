@@ -95,10 +95,6 @@ class Listener:
         since_s = self._loop.time() - CROWDED_AFTER_S
         return None if self._has_unseen(since_s) else self._waiting.tags(since_s)
 
-    def longest_wait_us(self) -> int:
-        is_large = len(self._queue) + len(self._rounds) + len(self._waiting) >= LARGE_DOOR
-        return int(self._waiting.longest_wait_s(self._loop.time()) * SECOND_US) if is_large else 0
-
     def turned_away(self) -> set[int]:
         tags, self._turned_away = self._turned_away, set()
         return tags

@@ -42,9 +42,6 @@ class WaitingRoom:
             return None
         return tuple(set(self._tags.values()))
 
-    def longest_wait_s(self, now_s: float) -> float:
-        return now_s - self._known[0][0] if self._known else 0
-
     def add(self, plain: socket.socket, now_s: float) -> None:
         plain.setblocking(False)
         caller = caller_of(plain)
