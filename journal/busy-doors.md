@@ -62,7 +62,19 @@ runs, equal priority had starved replays, and here too a replay took up to 18 s 
 | A large fleet spreads the receipts of a halt | Ten times the usual batches in one second | Under 2.5 times |
 | A node looks up each experiment's pauses | 20,000 comparisons a grant, with 100 paused | 200 lookups |
 
-HOLD
+On nine machines, the five seconds after a halt had 144,714 batches before that change, and 63,680 with it, where 53,000 are usual. The burst had been followed by
+15,000 to 19,000 needless reconnections, and with the change there were about 2,000 in the whole recovery. That run also had faster machines.
+
+## Holding fresh batches back, which gained nothing
+
+After a restart, each node that gets in takes its steady share of the servers for good. So the last callers get only what is to spare. With 35% to spare and 14 s lost,
+that takes 14 / 0.35 = 40 s, which is what nine machines showed. By the same model, a door that holds its own nodes' fresh batches for up to 9 s, while older callers
+queue, would bring the worst wait from 48 s to about 28.
+
+I built that, and it ran once beside the code without it, on two sets of nine machines. The worst wait after the restart was **43 s with it, and 39 without.** The last nodes came in no sooner.
+My guess is that a held batch has already cost its door and the network, which were most of the load. After a lost zone the wait was 30 s for 75, but four of that set's six survivors were
+fast machines, and one of the other's. So it was taken out. The commit "Hold fresh batches back while callers with old ones queue at a large door" has it. To hold them in
+the nodes would save the whole cost, and needs a change to the wire.
 
 ## Other runs
 
@@ -98,4 +110,4 @@ its nodes share a process, so they read Pongs late and ask again, and queue for 
 - **A restart in 25 s.** Doors open 10 to 11 s after the kill, of which 5 are the outage. Handshakes then take 7 s or more.
 - **A halt in 10 s for nodes that are not connected.** Most hear in 2 to 6 s, and the last in 13 to 15 while an outage ends. A node whose server has lost power finds that out only at its next batch, up to 12 s later.
 - **The steady cost.** Doors are a sixth of it at Farepath's load, so doors that cost nothing would not meet the goal. [The fixed costs](fixed-costs.md) has the rest.
-- A door that is over 3 s behind with its reading, with no warning, still loses some nodes, which cannot tell it from one that is stopped.
+- A door that is over 3 s behind with its reading, with no warning, still loses some nodes, which cannot tell it from one that is stopped. After a lost zone on nine machines, about 11,000 began to call others for that reason, and most stayed.
