@@ -25,4 +25,26 @@
 
 ## Figures
 
-[The method](../docs/method.md#uneven-traffic) has today's.
+These are from `any-traffic/effect`, on seeds from 31000000 that we had not used before. There were 150 runs before the change, and 400 after it. [The method](../docs/method.md#uneven-traffic) has the rest.
+
+| Before; after | Mean | p99 | Ratio |
+|---|---|---|---|
+| A loss ships | 0%; 0% | 0%; 1.7% | 9.1%; 1.2% |
+| A gain is convicted | 2.7%; 0% | 5.8%; 0% | 2.3%; 0% |
+| A gain is withheld | 8.8%; 2.3% | 9.7%; 2.5% | 4.7%; 1.3% |
+| The interval holds the truth | 94.7%; 98.2% | 80.0%; 98.8% | 83.3%; 97.2% |
+| The relative interval holds it | 86.0%; 97.5% | 82.7%; 99.0% | 83.3%; 97.0% |
+| A gain ships | 83%; 84% | 71%; 63% | 78%; 80% |
+| A loss is convicted | 73%; 71% | 66%; 56% | 68%; 62% |
+
+So a p99 lost about eight points of power, and losses are convicted a little less often. In one world with `matched` and `settles_within`, `plan` promised 81.7% and had 85.0% before, and 81.5% and 85.5% after (380 runs).
+
+**Not measured.** We did not run the smooth worlds or the recorded series again, beyond the few seeds of `tests/calibration`. Nor did we run the screens' calibration, or time the analysis.
+The runs with no effect, and those with a harmed guardrail, had about 105 seeds each, before three last small changes.
+On a real Valkey, `create --check` refused a washout that was shorter than the cache's turnover, so the rule on fading losses has been tried only in simulation.
+
+## What is left
+
+- Seals need histograms of washouts before a quantile can be that of all requests.
+- A guardrail that is recorded only at night needs an estimate from the holds alone.
+- A screen should use the verdict's own weights and washouts.
