@@ -3,6 +3,7 @@ package switchback
 // A handler is given a copy of its request, since only a copy can have another context.
 
 import (
+	"bytes"
 	"io"
 	"math"
 	"net/http"
@@ -30,6 +31,19 @@ const (
 	longestUnwatched = 50 * time.Millisecond // As for Python's WSGI middleware.
 	timeToNotice     = 10 * time.Millisecond // For the goroutine that net/http starts at a body's end.
 )
+
+// hasUnreadBody reports whether an HTTP/1 server has yet to begin watching the connection. An outer layer has read
+// the body if it has parsed it as a form, or has put a copy from memory in its place.
+func hasUnreadBody(r *http.Request) bool {
+	if r.ProtoMajor != 1 || r.ContentLength == 0 || r.Body == nil {
+		return false
+	}
+	hasParts := r.MultipartForm != nil && len(r.MultipartForm.Value)+len(r.MultipartForm.File) > 0
+	return !hasParts && len(r.PostForm) == 0 && reflect.TypeOf(r.Body) != bodyFromMemory
+}
+
+// bodyFromMemory is what io.NopCloser makes of a bytes.Buffer, a bytes.Reader or a strings.Reader.
+var bodyFromMemory = reflect.TypeOf(io.NopCloser(new(bytes.Reader)))
 
 // A watchedBody knows for how long an HTTP/1 server was blind to its caller, which is until the body's end.
 type watchedBody struct {

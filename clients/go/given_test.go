@@ -83,16 +83,27 @@ func TestAHangUpIsUnknownOnlyAfterLongWorkWithTheBodyUnread(t *testing.T) {
 			t.Errorf("%s is wrong", name)
 		}
 	}
-	for _, reads := range []bool{false, true} {
+	for _, reader := range []string{"nobody", "the handler", "an outer form", "an outer copy"} {
 		n := testNode(t)
-		n.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			if reads {
+		measured := n.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if reader == "the handler" {
 				must(io.ReadAll(r.Body))
 			}
 			time.Sleep(longestUnwatched + time.Millisecond)
-		})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("POST", "/", strings.NewReader("{}")))
-		if abandoned := heldRows(n)[0][2]; math.IsNaN(abandoned) == reads || abandoned == 1 {
-			t.Errorf("abandoned is %v where the handler reads: %v", abandoned, reads)
+		}))
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch reader {
+			case "an outer form":
+				r.PostFormValue("token")
+			case "an outer copy":
+				r.Body = io.NopCloser(bytes.NewBuffer(must(io.ReadAll(r.Body))))
+			}
+			measured.ServeHTTP(w, r)
+		}))
+		must(server.Client().Post(server.URL, "application/x-www-form-urlencoded", strings.NewReader("token=a"))).Body.Close()
+		server.Close()
+		if abandoned := heldRows(n)[0][2]; math.IsNaN(abandoned) != (reader == "nobody") || abandoned == 1 {
+			t.Errorf("abandoned is %v where %s has read the body", abandoned, reader)
 		}
 	}
 }

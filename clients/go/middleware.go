@@ -141,7 +141,7 @@ func (n *Node) serve(next http.Handler, skip []string, w http.ResponseWriter, r 
 	if server, ok := ctx.Value(http.ServerContextKey).(*http.Server); ok && server.WriteTimeout > 0 {
 		v.writer.deadlineNs = v.request.beganNs + int64(min(server.WriteTimeout, farthest))
 	}
-	if r.ProtoMajor == 1 && r.ContentLength != 0 && r.Body != nil {
+	if hasUnreadBody(r) {
 		v.body = &watchedBody{ReadCloser: r.Body}
 		v.given.Body = v.body.asGiven()
 	}
