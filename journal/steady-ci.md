@@ -22,6 +22,8 @@ Add a line for each failure that no change explains, and work down the list by c
 | A search at a load of 110 | `test_what_cannot_be_read_has_no_number_and_status_says_why` | `Waited 90 s in vain for with_numbers()` | Probably the same: scrapes came so late that most of each block was `mixed`. |
 | The same search | `test_each_row_says_what_its_caller_saw[java-servlet-async]` | `client.stats()[0] is 20`, of 21 | [A race in Tomcat](#a-race-in-tomcat) |
 | A search at a load of 150 | `test_it_runs[shapes]` | `0 measurements were acknowledged, of 0` | Its sender starts two Pythons in turn once the start is fixed, and came after the whole load. The toy had cut the benchmark's lead from 15 s to 5, and now keeps it. |
+| CI, the third refusal | `test_it_restores_control_within_a_minute_and_tells_the_servers_afterwards` | `Waited 90 s in vain for 'halt_above'` | [The product had two answers.](bugs/own-suspension-had-two-names.md) |
+| A whole run beside other work | `test_new_streams_that_gave_up_do_not_pile_up_under_the_others` | `assert 4 == 1` | It had called only twice, so the others were strangers, probably the nodes of an install that had just had that port. Tests of a bare door now take a port from the kernel, which no install has. |
 
 ## What was found
 

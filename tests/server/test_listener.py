@@ -12,7 +12,6 @@ from switchback.config import TLS_NAME
 from switchback.deploy.bundle import Server
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
-from switchback.deploy.ports import free_ports
 from switchback.server.door import listener
 from switchback.server.door.listener import Listener
 from switchback.server.door.tls_transport import NodeProtocol
@@ -50,9 +49,9 @@ async def dial(tmp_path):
         return echo
 
     tls = install.bundle("s1").settings(tmp_path, "127.0.0.1").serving_tls()
-    port = free_ports(())
-    board = Listener("127.0.0.1", port, tls, protocol)
+    board = Listener("127.0.0.1", 0, tls, protocol)
     board.open()
+    port = board._socket.getsockname()[1]  # Other tests' nodes may still call an install's.
 
     async def dial(secure=True):
         options = {"ssl": install.config.tls(), "server_hostname": TLS_NAME} if secure else {}

@@ -7,7 +7,6 @@ import pytest
 from switchback.deploy.bundle import Server
 from switchback.deploy.install import Install
 from switchback.deploy.manifest import Manifest
-from switchback.deploy.ports import free_ports
 from switchback.node.link.dialer import Call
 from switchback.node.link.tls import open_tls
 from switchback.server.door import listener
@@ -24,13 +23,14 @@ class Queue:
     def __init__(self, folder, monkeypatch):
         server = Server(name="s1", host="127.0.0.1", port=7000)
         Manifest.new(local=True).with_servers([server]).save(folder)
-        install, self._port = Install(folder), free_ports(())
+        install = Install(folder)
         self._tls, self._monkeypatch = install.config.tls(), monkeypatch
         self.calls, self.told, self._echoes = {}, [], []
         serving = install.bundle("s1").settings(folder, "127.0.0.1").serving_tls()
-        self.door = Listener("127.0.0.1", self._port, serving, self._protocol)
+        self.door = Listener("127.0.0.1", 0, serving, self._protocol)
         monkeypatch.setattr(listener, "HANDSHAKES_PER_TURN", 0)
         self.door.open()
+        self._port = self.door._socket.getsockname()[1]  # Other tests' nodes may still call an install's.
 
     def _protocol(self):
         self._echoes.append(Echo())
