@@ -15,11 +15,13 @@ from benchmarks import behind_the_api, bulk, bulk_totals
 from benchmarks.bulk_rows import LATENCY_UNIT
 from switchback.cli.blocks import sealed_blocks
 from switchback.cli.client import Client
-from switchback.clock import drift_us
+from switchback.clock import SECOND_US, drift_us
 from switchback.deploy import processes
+from switchback.node.dating import VAGUE_US
 from switchback.node.link.session import Session
 from switchback.server.placement.workers import CORES_VARIABLE
 from switchback.server.ticks import MANY_STREAMS
+from switchback.wire.limits import guard_us_of
 from switchback.wire.stamp import Status
 from tests.server.test_rounds import linux_only
 from tests.waiting import until
@@ -58,6 +60,7 @@ class Traffic(threading.Thread):
         self.counts, self.sums, self.arms_before_edge = Counter(), Counter(), defaultdict(set)
         self.straddling = Counter()
         """The requests that began with the block's end between their node's bounds on the time."""
+        self._near_edge_s, self._errors_us = defaultdict(list), Counter()
 
     def run(self):
         while not self.ended.wait(0.1):
@@ -69,8 +72,21 @@ class Traffic(threading.Thread):
                 request.record(latency_ms=(value := 0 if -2 < left_s < 3 else number), hit=0, error=0)
                 self.counts[cluster] += 1
                 self.sums[cluster] += value
+                if -10 < left_s < 3 and (now := node.now()):
+                    self._near_edge_s[node].append(left_s)
+                    self._errors_us[node] = max(self._errors_us[node], (now.high_us - now.low_us) // 2)
                 if left_s > 1:
                     self.arms_before_edge[cluster].add(request.arm("eviction"))
+
+    def vague(self, cluster):
+        """A node whose bounds grew wide on a busy machine also doubts the kept window's last rows."""
+        guard_us = guard_us_of(LOAD.block * SECOND_US)
+        return sum(
+            abs(left_s * SECOND_US - guard_us) <= 2 * error_us
+            for node, error_us in self._errors_us.items()
+            if self.nodes[node] == cluster and error_us > VAGUE_US
+            for left_s in self._near_edge_s[node]
+        )
 
 
 @pytest.fixture
@@ -137,7 +153,7 @@ def test_faults_around_a_long_blocks_end_cost_no_measurement(install, connect, m
     assert {name: (each.amounts[0], each.amounts[2]) for name, each in held.items()} == {
         name: (traffic.counts[name], round(traffic.sums[name] / LATENCY_UNIT)) for name in clusters
     }
-    assert all(each.doubted <= traffic.straddling[name] for name, each in held.items())
+    assert all(each.doubted <= traffic.straddling[name] + traffic.vague(name) for name, each in held.items())
     # The sums allow those only at the edge. This limits how far apart the bounds may be.
     assert all(each.doubted <= each.amounts[0] / 200 for each in held.values())
     assert {
