@@ -12,6 +12,7 @@ from subprocess import PIPE
 import pytest
 from msgspec.structs import replace
 
+from switchback.relay.files import ORPHAN_SUFFIX
 from switchback.wire.caller_keys import caller_key, token_hash
 from switchback.wire.stamp import Status
 from tests.node.processes import python
@@ -73,14 +74,14 @@ assert switchback.connect("cache-01", on_flip=on_flip, shared=False).wait_ready(
 signal.raise_signal(signal.SIGKILL)
 """
     app = machine.start(*python(program), stdin=PIPE)
-    until(lambda: told(platform, "deaths") and not machine.files())
+    until(lambda: told(platform, "deaths") and [each.suffix for each in machine.files()] == [ORPHAN_SUFFIX])
     platform.halted = True
     platform.announce()
     (stream,) = platform.streams.values()
     until(lambda before=stream.next_seq: stream.next_seq > before + 8)
     assert duties(platform) == ["eviction"] and not receipts(platform)
     app.stdin.close()
-    until(lambda: receipts(platform) == ("eviction",))
+    until(lambda: receipts(platform) == ("eviction",) and not machine.files())
 
 
 def test_a_halt_waits_for_a_child_that_was_forked_on_treatment(machine, platform):
