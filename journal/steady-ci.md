@@ -24,6 +24,7 @@ Add a line for each failure that no change explains, and work down the list by c
 | A search at a load of 150 | `test_it_runs[shapes]` | `0 measurements were acknowledged, of 0` | Its sender starts two Pythons in turn once the start is fixed, and came after the whole load. The toy had cut the benchmark's lead from 15 s to 5, and now keeps it. |
 | CI, the third refusal | `test_it_restores_control_within_a_minute_and_tells_the_servers_afterwards` | `Waited 90 s in vain for 'halt_above'` | [The product had two answers.](bugs/own-suspension-had-two-names.md) |
 | A whole run beside other work | `test_new_streams_that_gave_up_do_not_pile_up_under_the_others` | `assert 4 == 1` | It had called only twice, so the others were strangers, probably the nodes of an install that had just had that port. Tests of a bare door now take a port from the kernel, which no install has. |
+| Two runs at a load of 150 | `test_faults_around_a_long_blocks_end_cost_no_measurement` | `doubted <= straddling` was false. | A node whose bounds are over 200 ms wide rightly doubts the kept window's last rows too. The test now counts those. With a tenth of the nodes made 500 ms wider, a cluster had 84 doubted rows, where the old check allowed 56. |
 
 ## What was found
 
@@ -142,3 +143,8 @@ A recorded run must give `better` with no sign at all, in a test that cannot var
 
 The culprit among a hundred experiments took 51 s at an ordinary load and 50.3 s at a load of 250. So its 45 s are fixed, and the rest would have to triple to fail it. We left the watch as it is:
 the new watch cannot know when the harm began, and a shorter turn would suspend more of the innocent neighbours.
+
+## The load of the second phase
+
+In a whole run beside about ten other busy processes, the load rose to 115 about 90 s into the phase, was under 60 two minutes later, and then stayed near 35, with a fifth of the CPU idle. The phase took 14:27, and the whole run 24 minutes with its set-up.
+The peak probably comes when the workers beyond the sixteenth run out of patience together, while the long cases are still starting. None of that run's failures was of starvation, so the order and the number of workers are as they were.
