@@ -104,3 +104,4 @@ A fourth run repeats the first, with all three sets of changes, to see what rema
 
 The machines were full in both recoveries. So the next runs ask what load nine servers recover from within the goals, and how many servers the whole load needs. They also try 100 experiments again.
 One more pair runs side by side, to say whether doors should hold fresh batches back while older callers queue.
+The last runs keep the load on for five minutes, and ask whether 120 million keep up, and whether `pause --all` is now harmless.
