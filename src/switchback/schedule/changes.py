@@ -147,7 +147,7 @@ def edit(
     same = before.settings_key == experiment.settings_key and before.coin == experiment.coin
     experiment = _with_ramp_at(experiment, before.ramp_block if same else record.horizon)
     experiment = candidates.continued(before, experiment) if record.horizon else candidates.opened(experiment)
-    record = _with_pauses_woken(record.extended(experiment, now_us, author, request))
+    record = _with_pauses_woken(records, record.extended(experiment, now_us, author, request), now_us)
     record, change = admitted(records, record, now_us)
     woken = tuple(each for each in record.open_pauses if each not in stored.pauses)
     return record, msgspec.structs.replace(change, paused=woken)
@@ -262,11 +262,25 @@ def _latest(pauses: list[Pause], keeps_open: bool = True) -> tuple[Pause, ...]:
     return tuple(pauses)
 
 
-def _with_pauses_woken(record: ExperimentRecord) -> ExperimentRecord:
-    """After an edit. A cluster that joins is paused if it would have been, had it been there before."""
+def _with_pauses_woken(
+    records: Mapping[str, ExperimentRecord], record: ExperimentRecord, now_us: int
+) -> ExperimentRecord:
+    """After an edit. A cluster that joins is paused by each pause that covers it, and is not over.
+
+    1. A pause is over once it has been lifted from an experiment that it stopped, and stops no other.
+    2. One that has stopped nothing of this experiment so far begins now.
+    """
+    lifted = {one.id for each in records.values() for one in each.pauses if one.until_us}
+    over = lifted - {one.id for each in records.values() for one in each.paused(now_us)}
     for each in record.dormant_pauses:
-        if each.until_us is None and (own := each.matching({*record.named_clusters()})):
-            record = _with_pause(record, own)
+        if (
+            each.until_us is None
+            and each.id not in over
+            and (own := each.matching({*record.named_clusters()}))
+        ):
+            begun = msgspec.structs.replace(own, from_us=now_us, stored_us=now_us, alerts=None)
+            begun = next((one for one in record.pauses if one.id == own.id), begun)
+            record = _with_pause(record, msgspec.structs.replace(begun, clusters=own.clusters))
     return record
 
 

@@ -260,7 +260,8 @@ class ReaderCore(Core):
         while await self._halts_due.wait():
             self._halts_due.clear()
             while waiting := self.halts.uncommitted:
-                await asyncio.gather(*(self._pass_on_halt(name, halt) for name, halt in waiting.items()))
+                told = [(name, halt) for name, halt in waiting.items() if not self.halts.is_dormant(halt)]
+                await asyncio.gather(*(self._pass_on_halt(name, halt) for name, halt in told))
                 await asyncio.sleep(_PASS_ON_EVERY_S)
 
 

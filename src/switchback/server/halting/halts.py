@@ -26,6 +26,7 @@ from switchback.schedule.pauses import Pause
 from switchback.schedule.versions import ExperimentRecord, Trip
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.credentials import Credential
+from switchback.server.halting.alerts import ALERTED
 from switchback.wire.limits import MAX_EXPERIMENTS
 from switchback.wire.stops import pause_name, suspension_name
 
@@ -116,7 +117,7 @@ class Halts:
                     tuple(
                         Pause(id=each.id, from_us=each.from_us, alerts=each.alerts)
                         for each in (*record.dormant_pauses, *record.pauses)
-                        if each.alerts
+                        if each.alerts or each.reason.startswith(ALERTED)
                     ),
                 )
                 for name, record in catalog.records.items()
@@ -154,6 +155,11 @@ class Halts:
     def in_force(self) -> dict[str, AskedHalt]:
         """Those that wait, less any whose name has been given to an experiment since."""
         return {name: halt for name, halt in self.uncommitted.items() if self._is_meant(name, halt)}
+
+    def is_dormant(self, halt: AskedHalt) -> bool:
+        """A pause that covers no cluster of its experiment. No peer is told: 0.8.0 would put it in force."""
+        known = halt.pause and self.last_read.experiments.get(halt.pause[0])
+        return bool(halt.pause and known and not _covered(halt.pause[1], known.clusters))
 
     def told(self) -> dict[str, frozenset[str] | None]:
         """The stops that doors tell of, and their clusters. None if the last read lacks the experiment."""

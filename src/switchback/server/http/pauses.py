@@ -19,7 +19,7 @@ from switchback.schedule.views import Summary
 from switchback.server.catalog.catalog import Catalog
 from switchback.server.catalog.credentials import Credential
 from switchback.server.catalog.scope import Scope, check_patterns
-from switchback.server.halting.alerts import Firing, Notification
+from switchback.server.halting.alerts import ALERTED, Alert, Firing, Notification
 from switchback.server.halting.halt_store import HaltDisk
 from switchback.server.halting.halts import AskedHalt, Halts, KnownExperiment, answering_in_time
 from switchback.server.http.base import began_us, caller, open_to_teams, stops_treatment
@@ -85,7 +85,7 @@ def routes(
             found[each] = _Asked(pause_name(each, own.id), is_beyond, is_dormant=each not in reached)
             asking.append(msgspec.structs.replace(asked, pause=(each, own)))
         for stop, its in zip(halts.ask_pauses(asking), asking, strict=True):
-            if pass_on:
+            if pass_on and not halts.is_dormant(its):
                 begin(pass_on(stop, its))
         begin(disk.save())
         return found
@@ -98,7 +98,7 @@ def routes(
         catalog.check_restored()
         asked = halts.asked_now(by.id)
         pause = Pause(
-            id=blake3(f"{by.id} {body.request}".encode()).hexdigest(_ID_BYTES),
+            id=_pause_id(by, body.request),
             from_us=asked.asked_us,
             clusters=body.clusters,
             by=by.id,
@@ -156,7 +156,8 @@ def routes(
         """Pause for a webhook of Alertmanager, once for each alert that begins to fire. It never resumes."""
         if not 0 < (for_us := parse_duration_us(query.duration) if query.duration else 1) <= LONGEST_US:
             raise InputError("`duration` must be more than 0, and at most a year.")
-        firing = Firing(body, (query, caller(request).scope.patterns))
+        by = caller(request)
+        firing = Firing(body, (query, by.scope.patterns), lambda alert: _id_in_0_8(by, alert, query))
         if not firing.alerts and not body.truncated_alerts:
             return Paused("", [])
         alerts = sorted(
@@ -165,12 +166,12 @@ def routes(
         names = listed(sorted({each.labels.get("alertname", "an alert") for each in alerts}))
         summary = alerts[-1].annotations.get("summary", "") if alerts else ""
         asked = PauseRequest(
-            reason=f"Alertmanager: {names}. {summary}".strip(" .:"),
+            reason=f"{ALERTED} {names}. {summary}".strip(" .:"),
             clusters=tuple(query.cluster),
             for_us=for_us if query.duration else None,
             request=firing.request,
         )
-        return await take(caller(request), query.experiment, asked, firing)
+        return await take(by, query.experiment, asked, firing)
 
     async def lift(name: str, by: Credential, request: str, meant: frozenset[str]) -> Resumed:
         waiting = halts.uncommitted.items()
@@ -221,6 +222,16 @@ def routes(
         post("/v1/experiments/{name}/pause", pause, _ANSWERS),
         post("/v1/experiments/{name}/resume", resume),
     ]
+
+
+def _pause_id(by: Credential, request: str) -> str:
+    return blake3(f"{by.id} {request}".encode()).hexdigest(_ID_BYTES)
+
+
+def _id_in_0_8(by: Credential, alert: Alert, query: _Choice) -> str:
+    """Of the pause that 0.8.0 stored for a notification whose newest alert was this."""
+    occasion = msgspec.json.encode((alert.labels, alert.starts_at, query), order="sorted")
+    return _pause_id(by, blake3(occasion).hexdigest())
 
 
 def _covered(pause: Pause, scope: Scope, known: KnownExperiment) -> list[str]:
