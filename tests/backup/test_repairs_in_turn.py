@@ -133,7 +133,15 @@ def test_a_wait_for_servers_on_other_machines_names_the_one_that_does_not_run(tm
 
 def test_every_unit_with_a_read_only_system_has_a_folder_for_temporary_files():
     units = [file.read_text() for file in (Path(__file__).parents[2] / "examples/systemd").glob("*.service")]
-    assert units and all("PrivateTmp=yes" in unit for unit in units if "ProtectSystem=strict" in unit)
+    strict = [unit for unit in units if "ProtectSystem=strict" in unit]
+    assert strict and all(
+        "PrivateTmp=yes" in it or "TemporaryFileSystem=/tmp:mode=1777" in it for it in strict
+    )
+
+
+def test_the_relays_unit_does_not_hide_the_machines_halt_file():
+    unit = (Path(__file__).parents[2] / "examples/systemd/switchback-relay.service").read_text()
+    assert not any(each in unit for each in ("PrivateTmp", "DynamicUser", "TemporaryFileSystem=/var"))
 
 
 @simulated
