@@ -3,6 +3,7 @@
 import aiohttp
 import pytest
 from aiohttp.test_utils import make_mocked_request
+from msgspec.structs import replace
 from yarl import URL
 
 from switchback.agent.central.queries import selectors_for
@@ -159,3 +160,36 @@ async def test_a_query_for_many_metrics_fits_a_proxys_limit_of_8_kib(histograms,
             with pytest.raises(UnavailableError):
                 await store.ask("query", {"query": f"{selector}[60s]"}, Matrix)
     assert max(len(each.raw_path_qs) for each in urls) < 8192
+
+
+def expiring_until_500_s(after, tells_its_start=True):
+    """Then it restarts, unless it is to have other rules."""
+    bench = Bench(ERROR)
+    for at_s in range(5, 900, 10):
+        is_after = at_s > 500
+        began_s = 500 if is_after and after != "other rules" else -900
+        lines = [f'asked_total{{code="200"}} {10 * (at_s - began_s)}']
+        if 30 < at_s % 100 < 70 or (is_after and after == "keeps them"):
+            lines.append('asked_total{code="500"} 2')
+            lines += [f'asked_created{{code="500"}} {T + at_s // 100 * 100 + 31}'] * (
+                is_after and after == "dates them"
+            )
+        if at_s == 505 and after == "other rules":
+            bench._rules = (replace(ERROR, series='asked_total{code="503"}'),)
+        bench.scrape(at_s, "\n".join(lines), **{"started_s": began_s + 0.5} if tells_its_start else {})
+    return bench.settle()
+
+
+@pytest.mark.parametrize("tells_its_start", [True, False])
+@pytest.mark.parametrize("after", ["keeps them", "dates them", "other rules"])
+def test_a_refusal_for_expiry_ends_once_its_cause_is_mended(after, tells_its_start):
+    bench = expiring_until_500_s(after, tells_its_start)
+    assert bench.included("error", 3) == (0, 0)
+    assert bench.included("error", 7) == ((902, 2) if after == "dates them" else (900, 0))
+
+
+@pytest.mark.parametrize("tells_its_start", [True, False])
+def test_after_a_restart_that_mends_nothing_one_return_refuses_it_again(tells_its_start):
+    bench = expiring_until_500_s("drops them", tells_its_start)
+    assert bench.included("error", 7) == (0, 0)
+    assert bench.included("error", 6)[0] < 400

@@ -272,6 +272,7 @@ class Increases:
             for track in (each for each in self._tracks.values() if each.absent):
                 track.last, track.why = Point(), RESTARTED
             self._expired.clear()
+            self.expiry.note_restart()
         if self.probes and (increases or taking_turns):
             self._checked_in, self._checked_us = round_, reading.low_us
         self.read_us, self.probes, self._resets = max(self.read_us or 0, reading.low_us), 0, []
@@ -336,6 +337,8 @@ class Increases:
         targets = {*self.lives.restarted, *((instance, "") for instance, _ in self.lives.restarted)}
         others = (each for each in self._expired.items() if target_of(each[1]) not in targets)
         self._expired = dict(others if targets else ())
+        if restarted:
+            self.expiry.note_restart()
         for key, track in self._tracks.items():
             if self.lives.restarted and target_of(track.series) not in targets:
                 continue
