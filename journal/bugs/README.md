@@ -112,6 +112,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [Three kinds of exit leave treatment on](exit-takes-away-what-on-flip-needs.md)
 - [Servers with an expired certificate sealed without the nodes that it kept out](expired-certificate-names-nodes-missing.md)
 - [Errors in a series that expires read as 0](expired-errors-read-as-zero.md)
+- [A ratio stayed refused after its series had stopped expiring](expiry-refusal-outlives-its-cause.md)
 - [After a restore, an export into a used folder moved expired rows aside](export-after-restore-moves-expired-rows.md)
 - [`export` replaced the only copy of expired rows with an empty file](export-destroys-earlier-rows.md)
 - [`export` failed for long names](export-fails-on-long-names.md)
@@ -446,6 +447,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A server that could not reach S3 was given shards, and kept them](server-without-s3-keeps-shards.md)
 - [After a clock was set back, caches and sources stayed in the future](set-back-clock-leaves-future-times.md)
 - [A driver that exited while cut off undid the others' treatment](shared-driver-exits-in-a-cut.md)
+- [Short, healthy jobs passed for a hang](short-jobs-pass-for-a-hang.md)
 - [After a short pause of a server's machine, rows were included in the wrong block](short-pause-misdates-rows.md)
 - [A short `settles_within` crashed the analysis, and a clear loss kept running](short-settling-time-crashed-the-analysis.md)
 - [The shortest lease expires on a healthy install](shortest-lease-expires.md)
@@ -479,6 +481,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test.
 - [A stalled client's backlog was late, and nobody was named](stalled-client-s-backlog.md)
 - [A server that had only stalled took a paused one's time](stalled-server-takes-a-paused-time.md)
 - [A p99 that rose by 37% shipped as a gain](stalls-shipped-a-worse-p99.md)
+- [A standby cluster with no targets was suspended](standby-cluster-is-suspended.md)
 - [A standby exporter never took over from a dead one](standby-exporter-never-takes-over.md)
 - [A start deleted an operator's `etcd-backup` folder](start-deletes-etcd-folders.md)
 - [`status` hung the owners while 100 experiments were paused](status-hangs-owners-after-a-pause-of-all.md)

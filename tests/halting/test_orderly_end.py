@@ -13,7 +13,7 @@ from switchback.schedule.grants import Schedule
 from switchback.schedule.versions import ExperimentRecord
 from switchback.server.watch.deltas import Deltas
 from switchback.server.watch.readings import Readings
-from switchback.server.watch.reporters import reporters_of
+from switchback.server.watch.reporters import Reporters, reporters_of
 from switchback.server.watch.rules.suspending import Suspender
 from tests.halting.watch_rig import plan
 from tests.schedule.world import T0, S
@@ -52,3 +52,27 @@ def test_only_a_load_that_ends_in_order_is_not_suspended(ending):
         record = replace(record, suspensions=found)
     minutes = [(one.from_us - T0) // (60 * S) for one in record.suspensions[:1]]
     assert minutes == {"in order": [], "behind a relay": [], "returns and hangs": [15]}.get(ending, [10])
+
+
+@pytest.mark.parametrize("looks", [2, 3, 5])
+@pytest.mark.parametrize("share_served", [1, 0.2])
+def test_short_jobs_get_credit_for_the_requests_that_come_as_they_close(looks, share_served):
+    """One look in so many falls between two jobs. From ten minutes on, they serve a share of the usual."""
+    record = ExperimentRecord.begin(plan("e", 0, {"x": Metric("lower")}))
+    suspender = Suspender(record.versions[0], T0)
+    cells = suspender.on_treatment.rows, suspender.signals
+    for second in range(5, 1200, 5):
+        has_left = second // 5 % looks == 0
+        count = 1000 * has_left * (share_served if second > 600 else 1)
+        readings = Readings({"a": Deltas({"x": (count, count)}, 5, reporters=Reporters(has_left=has_left))})
+        expected = readings.expected(*cells)
+        found, _ = suspender.look(record, readings.of(*cells), T0 + second * S, expected=expected)
+        record = replace(record, suspensions=found)
+    is_after_the_fall = [one.from_us > T0 + 600 * S for one in record.suspensions[:1]]
+    assert is_after_the_fall == [True] * (share_served < 1)
+
+
+def test_an_empty_list_in_one_shard_does_not_speak_for_the_unread_sources_of_another():
+    empty, unread = Reporters(has_sources=False), Reporters(is_read=False)
+    assert not empty.beside(unread).is_read and not unread.beside(empty).is_read
+    assert empty.beside(Reporters(has_sources=False, is_read=False)).is_read

@@ -23,7 +23,7 @@ _FIRST_READ_IN: dict[type[Struct], dict[str, Format]] = {
     CacheReport: {"serving": 7},
     CacheState: {"returned_as": 6, "overwritten": 7, "rollback_us": 7, "turnover": 8},
     SourceReport: {"vanished": 7},
-    SourceState: {"lacks": 6, "central": 7, "names": 8, "due_us": 8, "lag_us": 8},
+    SourceState: {"lacks": 6, "central": 7, "names": 8, "due_us": 8, "lag_us": 8, "is_empty_list": 8},
 }
 _DEFAULTS = {kind: {field.name: field.default for field in structs.fields(kind)} for kind in _FIRST_READ_IN}
 

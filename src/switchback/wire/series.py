@@ -121,6 +121,8 @@ class SourceState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """So long may pass between two of its readings with nothing wrong. The harm watch waits for that."""
     lag_us: Count = 0
     """So far may its watermark be behind with nothing wrong. `status` waits for that."""
+    is_empty_list: bool = False
+    """It is a list of targets that was read without fault, and has none."""
 
 
 def is_same_start(one_us: int, other_us: int) -> bool:

@@ -92,6 +92,14 @@ def test_treatment_that_is_never_read_is_suspended_until_it_is(watch, kind, faul
     assert at_s < TREATED_S + 100 and one.unreported and one.stage == "dismissed"
 
 
+@pytest.mark.parametrize("fault", ["", "its agent"])
+@pytest.mark.parametrize("kind", ["scraped"])
+def test_a_standby_cluster_is_not_suspended_while_its_empty_list_is_read(watch, fault):
+    story = Story((Process("p", arms=ARMS, from_s=TREATED_S + 400),), BLOCKS)
+    found = watch(replace(story, agent_away=((-100, TREATED_S + 400),) * bool(fault)))
+    assert len(found.suspensions) == bool(fault)
+
+
 @pytest.mark.parametrize("seed", range(8))
 @pytest.mark.parametrize("kind", ["central"])
 def test_a_late_store_gives_the_same_seals(watch, seed):

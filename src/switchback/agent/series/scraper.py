@@ -133,6 +133,7 @@ class Scraper:
                 except SwitchbackError as error:
                     failure = str(error)
                 self._follow(tasks, listed_us)
+                own.is_empty_list = not (failure or discovery.skipped or self._listed[discovery.place])
                 if failure:
                     own.say(f"Some targets may be unknown, since {failure}.")
                     own.rest(patience_us=0)

@@ -112,6 +112,7 @@ class Source(AgentStream):
         self._takes_deltas = self._may_be_another = False
         self.due_us = self.lag_us = 0
         """As in `SourceState`. It lags by at least the first."""
+        self.is_empty_list = False
         self.central: SourceState | None = None
         """Set if it stands for a whole cluster in a central store."""
 
@@ -485,6 +486,7 @@ class Source(AgentStream):
                 names=self.meter.names if self.meter else (),
                 due_us=due_us,
                 lag_us=0 if self.problem else max(self.lag_us, due_us),
+                is_empty_list=self.is_empty_list,
             ),
         )
         for each in set(self._told.problems) - set(told.problems):

@@ -2,7 +2,7 @@
 
 1. A source says how far apart its readings may be. Silence begins only when the next is due.
 2. Where no source is being read, treatment that existing metrics measure runs unwatched, even if no usual
-   traffic is known that could be missed.
+   traffic is known that could be missed. But a cluster that has only an empty list has nothing to read.
 3. Where every stream has ended in order, nothing runs treatment, so no traffic has vanished under it. An
    agent that stays may be keeping apps from starting, so then it has.
 """
@@ -34,10 +34,11 @@ class Reporters(msgspec.Struct, frozen=True, array_like=True):
         return (self.due_us if self.has_sources else _FIRST_DUE_US) / SECOND_US
 
     def beside(self, other: "Reporters") -> "Reporters":
+        both = self, other
         return Reporters(
             max(self.due_us, other.due_us),
             self.has_sources or other.has_sources,
-            self.is_read or other.is_read,
+            any(each.is_read for each in [each for each in both if each.has_sources] or both),
             self.has_left and other.has_left,
         )
 
@@ -47,10 +48,12 @@ def reporters_of(state: State) -> Reporters:
     owners = (streams.get(each.stream) for each in state.roster.owners.values())
     sources = [each for each in owners if each and each.role == "source" and each.ended_us is None]
     measuring = [each for each in sources if each.latest_us] or sources
+    empty = (each for each in streams.values() if each.source and each.source.is_empty_list)
+    to_read = sources or [each for each in empty if each.ended_us is None]
     return Reporters(
         max((each.source.due_us for each in measuring if each.source), default=0),
         bool(sources),
-        any(_is_heard(state, each) and not _is_unread(each) for each in sources),
+        any(_is_heard(state, each) and not _is_unread(each) for each in to_read),
         _has_left(state),
     )
 

@@ -322,7 +322,8 @@ class Monitor:
         """`reading` is by part, cluster and signal: see `Signal`. The last four are by cluster."""
         if expected:
             reading = reading.copy()
-            reading[1:, expected.has_left[:, None] & self.thresholds.traffic] = 0
+            # A job's last requests come as it leaves, and make up for the looks before.
+            reading[1:, expected.has_left[:, None] & self.thresholds.traffic & (reading[0] == 0)] = 0
             self.traffic.expect(expected, self.traffic.of(reading[1]))
             stalled = stalled | (expected.unread & ~(self.traffic.usual[:: self.traffic.counts] > 0))
         passed_s, self._looked_s = max(now_s - self._looked_s, 0), now_s
