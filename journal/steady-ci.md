@@ -147,4 +147,5 @@ the new watch cannot know when the harm began, and a shorter turn would suspend 
 ## The load of the second phase
 
 In a whole run beside about ten other busy processes, the load rose to 115 about 90 s into the phase, was under 60 two minutes later, and then stayed near 35, with a fifth of the CPU idle. The phase took 14:27, and the whole run 24 minutes with its set-up.
+On a quieter machine it peaked at 77, and stayed between 20 and 35 after three minutes.
 The peak probably comes when the workers beyond the sixteenth run out of patience together, while the long cases are still starting. None of that run's failures was of starvation, so the order and the number of workers are as they were.
