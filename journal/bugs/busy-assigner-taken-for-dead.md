@@ -9,5 +9,6 @@ In one run, `pause --all` also worked out the costs of 100 experiments in one tu
 
 **Fix.** While most servers ask for slack, a silent one gets all of its own, or of theirs. That is capped by the time that the install's nodes take to reconnect, so a small install fails over as before. A pause yields between experiments.
 The logs did not say how much slack was asked for, and starving every simulated server did not bring the verdict about. So the rule is shown as a function, and we inferred that it covers those runs.
+It is not the whole cure: in one of eleven later runs, a server that runs etcd was found dead for 2 s, half a minute after a zone's loss.
 
 **Test.** `test_while_most_are_busy_a_silent_server_keeps_its_shards_for_longer`, in `tests/server/test_quick_failover.py`.
