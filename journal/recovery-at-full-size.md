@@ -38,6 +38,8 @@ All 23,499,284,994 measurements were found in all ten experiments. A sender stal
 | From a block's end until 90% are sealed: mean | 30 | 7 | 19 | 7 | 0 | 37 | 32 | 5 | 76 | 60 |
 | The least idle | 44 | 11 | 29 | 12 | 0 | 4 | 53 | 7 | 120 | 73 |
 
+The negative figures for MB/s out, here and below, are an error of the meter over a restart.
+
 | % of an owner's time | Taking steps | Waiting for peers' disks | Waiting for etcd | Waiting for the tick | Commits a second | % tried again |
 |---|---|---|---|---|---|---|
 | Steady: mean of 18 | 11.4 | 23.2 | 8.3 | 57.1 | 1.1 | 0.0 |
@@ -246,6 +248,22 @@ After a zone's loss only its own shards move at once: 133 of 407 in run 8a.
 | Write two copies while a zone is down | Not built. It would save a third of the disks' and peers' traffic. But a second loss would leave one copy, and each write would wait for one given peer. |
 | Let a verdict of death end at any heartbeat after the assigner's read, and not its write | We guessed that this race cost 2 s after a restart. A test that forced it passed on the old code, so the change was dropped. |
 | Starve every simulated server, to repeat the false verdicts | None came in 18 runs. |
+
+## Beside 0.8.0, on one machine
+
+The two ran by turns on 32 quiet cores, each with its own benchmark. Ours keeps the senders off the servers' cores, which may favour it. One of three servers was killed, and all six totals were exact.
+
+    python -m benchmarks.scale --row fiftyfold --servers 3 --server-processes 4 --cores 1 --clusters 130 --nodes 22000 --rate 22e6 \
+        --processes 10 --ramp 30 --kill 20 --boundary 5 --seconds 60 --drain 120 --stall 30
+
+| | fe173763 | c000d59a |
+|---|---|---|
+| The worst wait, s | 59.7, 51.2, 28.1 | 24.1, 41.5, 41.7 |
+| The slowest 1%, s | 54.0, 36.0, 22.2 | 13.9, 28.0, 29.7 |
+| The median wait, s | 1.7, 1.3, 1.2 | 1.6, 6.5, 6.8 |
+| CPU-seconds per million | 0.118, 0.098, 0.087 | 0.089, 0.111, 0.117 |
+
+**No gain is shown here.** The two servers that were left were full, so each run's wait followed its cost, which varied by a third at one commit. Serving the longest wait first shares a lack among all, so the median is worse.
 
 ## What stands in the way
 
