@@ -282,3 +282,6 @@ Three faults of placement showed in the last runs, and are not mended. Each cost
 - **Relief goes too far.** A slow server's steps last for ten minutes, so the others may then count as behind in their turn. In run 8a about 160 shards moved in the 100 s after the first 133, and later moves made batches wait up to 5 s. In run 8b they had all but ended after 130 s.
 - **While most lag, nobody counts as slow.** In run 7b, three servers had a core idle for minutes beside five that were full.
 - **If no server has fleet time yet after a restart, the assigner deals all shards anew.** In run 8c that made 679 replays, where 407 would do.
+
+The steady cost at Farepath was 0.142, 0.153 and 0.144 CPU-seconds per million at 1bd0be60, by turns with 0.164, 0.195 and 0.162 at fe173763. The goal of 0.075 is missed, and none of these changes aimed at it.
+Before them, it was 0.139, 0.184 and 0.148, by turns with 0.253, 0.271 and 0.219 for 0.7.0.
