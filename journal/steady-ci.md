@@ -25,6 +25,7 @@ Add a line for each failure that no change explains, and work down the list by c
 | CI, the third refusal | `test_it_restores_control_within_a_minute_and_tells_the_servers_afterwards` | `Waited 90 s in vain for 'halt_above'` | [The product had two answers.](bugs/own-suspension-had-two-names.md) |
 | A whole run beside other work | `test_new_streams_that_gave_up_do_not_pile_up_under_the_others` | `assert 4 == 1` | It had called only twice, so the others were strangers, probably the nodes of an install that had just had that port. Tests of a bare door now take a port from the kernel, which no install has. |
 | Two runs at a load of 150 | `test_faults_around_a_long_blocks_end_cost_no_measurement` | `doubted <= straddling` was false. | A node whose bounds are over 200 ms wide rightly doubts the kept window's last rows too. The test now counts those. With a tenth of the nodes made 500 ms wider, a cluster had 84 doubted rows, where the old check allowed 56. |
+| A whole run on a quiet machine | `test_a_worker_that_never_uses_the_node_follows_while_series_measure[gevent-True-direct]` | `Waited 90 s in vain` for the worker's line | [The SDK had deadlocked the app.](bugs/follower-deadlocked-gevent.md) |
 
 ## What was found
 

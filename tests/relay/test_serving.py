@@ -113,6 +113,38 @@ sys.stdin.read()
 either_way = pytest.mark.parametrize("prefix", [(), WITHOUT_RELAY], ids=["relayed", "direct"])
 
 
+PATCHED_AFTER_THE_FORK = """
+import gc, os, sys, time, switchback
+from time import sleep
+node = switchback.connect("cache-01", on_flip=lambda *_: None, shared=False)
+assert node.wait_ready(90)
+if os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+import gevent.monkey
+gevent.monkey.patch_all()
+sleep(1)
+print(sum(type(each).__name__ == "Hub" for each in gc.get_objects()), flush=True)
+os._exit(0)
+"""
+
+
+@either_way
+def test_a_fork_that_only_waits_makes_no_hub_of_gevent_beside_the_apps(machine, platform, prefix):
+    """Two threads that make their first hub at once can deadlock in its imports."""
+    platform.grant = lambda stream, usual=platform.grant: replace(usual(stream), experiments=())
+    app = machine.start(*prefix, sys.executable, "-c", PATCHED_AFTER_THE_FORK, stdout=subprocess.PIPE)
+    assert app.stdout.readline() == "0\n"
+
+
+def test_a_first_hub_of_gevent_has_nothing_left_to_import():
+    """A fork that must follow does make one, and the app may be making its own just then."""
+    program = (
+        "import sys, switchback.node.sdk, gevent.monkey; gevent.monkey.patch_all(); had = set(sys.modules);"
+        "import time; time.sleep(0.001); print(sorted(sys.modules.keys() - had))"
+    )
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "[]\n"
+
+
 def preloaded(machine, prefix, how):
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     return machine.start(*prefix, sys.executable, "-c", PRELOADED, how, **pipes)

@@ -246,7 +246,7 @@ class Node(RequestSource):
         )
 
         def follow() -> None:
-            if self._await_need():
+            if self._await_need(time.sleep if is_green else unpatched.sleep):
                 if not is_green:  # The callback's thread, and the programs that it runs, get the app's mask.
                     signal.pthread_sigmask(signal.SIG_SETMASK, mask)
                 self._follow_by_itself()
@@ -258,10 +258,10 @@ class Node(RequestSource):
             _thread.start_new_thread(follow, ())  # `Thread.start` would wait for it.
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
-    def _await_need(self) -> bool:
+    def _await_need(self, sleep: Callable[[float], None]) -> bool:
         """Until its parent no longer answers for it. False if it has closed, or is ending."""
         while True:
-            time.sleep(LOOK_S)
+            sleep(LOOK_S)
             now_us = self._options.clock.monotonic_us()
             with process.lock:
                 if process.is_ending or not (self._vouched_until_us or self._awaits_series):

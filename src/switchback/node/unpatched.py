@@ -10,6 +10,7 @@ import builtins
 import importlib.machinery
 import importlib.util
 import math
+import pprint  # noqa: F401  # gevent's first hub imports it, which deadlocks if two threads make one at once.
 import signal
 import threading
 import time
@@ -60,6 +61,12 @@ SimpleQueue = _queue.SimpleQueue
 
 class Socket(_socket.socket):
     """The subclass can have weak references."""
+
+
+def sleep(seconds: float) -> None:
+    """On a real thread. gevent's would make a hub there, which can deadlock the app as it makes its own."""
+    (lock := Lock()).acquire()
+    lock.acquire(timeout=seconds)
 
 
 def is_green() -> bool:
